@@ -146,6 +146,34 @@ var alterations = []struct {
 	{"fallbacks", "ModuleFailsOverToAPremiumPop", func(r *record) {
 		r.Exchanges = append(r.Exchanges, exchange{IsFallback: true, MoveTo: findPop("cobalt-r0")})
 	}},
+	{"accounts", "CommittedExceedsTheCap", func(r *record) {
+		r.BudgetSamples = append(slices.Clone(r.BudgetSamples), budgetSample{CapDollars: 1, CommittedDollars: 1.01})
+	}},
+	{"accounts", "SpentIsHalved", func(r *record) {
+		r.BudgetSamples = slices.Clone(r.BudgetSamples)
+		for index := range r.BudgetSamples {
+			r.BudgetSamples[index].SpentDollars /= 2
+			r.BudgetSamples[index].CommittedDollars = r.BudgetSamples[index].SpentDollars
+		}
+	}},
+	{"unconfirmed", "LedgerIsAbsentThroughout", func(r *record) { r.Unconfirmed = append(slices.Clone(r.Unconfirmed), period{EndMs: r.EndMs}) }},
+	{"holds", "CeilingsFallToTheLowestRung", func(r *record) {
+		for index := range r.Exchanges {
+			if e := &r.Exchanges[index]; e.Ceiling.Rung != noRung && e.SentMs > r.Holds[0].StartMs {
+				e.Ceiling.Rung = 0
+			}
+		}
+	}},
+	{"continuity", "NothingIsServedAtTheEnd", func(r *record) {
+		r.Downloads = slices.DeleteFunc(r.Downloads, func(d download) bool { return d.ServedMs > r.Blackouts[0].EndMs-20_000 })
+	}},
+	{"joins", "AdmissionsAre30SecondsLate", func(r *record) {
+		for index := range r.Exchanges {
+			if e := &r.Exchanges[index]; e.TakenMs != noTime {
+				e.TakenMs += 30_000
+			}
+		}
+	}},
 	{"restore", "NoDecisionFollowsTheResume", func(r *record) {
 		r.Applied = slices.DeleteFunc(r.Applied, func(line appliedLine) bool { return line.TimeMs > r.Restore.LossMs })
 	}},

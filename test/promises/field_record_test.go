@@ -30,6 +30,12 @@ type fieldProfile struct {
 	ArrivalKbps int64
 	// PrepaidSeats, unless 0, replaces that of each edge.
 	PrepaidSeats int
+	// MeanSessionMs and MediaURLLifetimeMs, unless 0, replace meanSessionMs and mediaURLLifetimeMs.
+	MeanSessionMs, MediaURLLifetimeMs int64
+}
+
+func (p *fieldProfile) getURLLifetimeMs() int64 {
+	return cmp.Or(p.MediaURLLifetimeMs, mediaURLLifetimeMs)
 }
 
 // download is one media request, as the PoP saw it. Rung is noRung for audio.
@@ -95,7 +101,7 @@ func (r *record) isBursting(timeMs int64) bool {
 func describeField(deployment *config.Deployment, r *record, audienceCount int) {
 	deployment.Encoding = config.Encoding{AudioKbps: audioKbps, PeakRatio: peakRatio, OverheadRatio: overheadRatio}
 	deployment.Player.RetryInterval = fieldRetryIntervalMs * time.Millisecond
-	deployment.Budget.MediaURLLifetime = mediaURLLifetimeMs * time.Millisecond
+	deployment.Budget.MediaURLLifetime = time.Duration(r.Field.getURLLifetimeMs()) * time.Millisecond
 	for index, provider := range deployment.Providers {
 		if slices.Contains(r.Field.GatedProviders, provider.Name) {
 			deployment.Providers[index].Gate = config.GateSelfRun

@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -132,7 +133,7 @@ func (w *world) joinSession(ctx context.Context, backend *http.Client, p *fieldP
 	p.fieldPlayer = p
 	p.token = reply.Token
 	p.query = "token=" + reply.Token
-	p.expiresMs = e.SentMs + mediaURLLifetimeMs
+	p.expiresMs = e.SentMs + w.record.Field.getURLLifetimeMs()
 	p.pathways = findPops(reply.Pathways)
 	p.bucket = newJoinerBucket(e.Ceiling, e.TakenMs)
 	p.activeMs = e.TakenMs
@@ -160,7 +161,7 @@ func (w *world) delayStart(ctx context.Context, p *fieldPlayer) {
 // During a burst, a player that a token bucket limits discards its downloads and repeats them as fast as the bucket permits.
 func (w *world) playSession(ctx context.Context, p *fieldPlayer, random *rand.Rand) {
 	drawTimeMs := func(meanMs float64) int64 { return w.getTimeMs() + int64(random.ExpFloat64()*meanMs) }
-	endMs := drawTimeMs(meanSessionMs)
+	endMs := drawTimeMs(float64(cmp.Or(w.record.Field.MeanSessionMs, meanSessionMs)))
 	pauseStartMs := drawTimeMs(meanPauseGapMs) + segmentMs
 	failoverMs := drawTimeMs(meanFailoverGapMs)
 	pausesAtHalfTime := random.IntN(5) != 0

@@ -32,6 +32,7 @@ var (
 	seed            = flag.Uint64("seed", 1, "seed of the workload and the faults; the processes' timing still varies")
 	faultDuration   = flag.Duration("faults", 90*time.Second, "duration of the random faults")
 	viewerCount     = flag.Int("viewers", 4000, "number of players that send packed reports; a field workload has a quarter as many")
+	binaryPath      = flag.String("binary", "", "steer binary to test (default: build this checkout)")
 	outputDirectory = flag.String("output", "", "new directory that keeps each test's node files and record.json (default: a temporary one)")
 )
 
@@ -76,6 +77,10 @@ func TestPromisesHoldOnRealProcessesUnderFaults(t *testing.T) {
 
 func runChecks(t *testing.T, r *record, names ...string) {
 	t.Logf("%d steering exchanges and %d downloads in %d s", len(r.Exchanges), len(r.Downloads), r.EndMs/1000)
+	names = append(slices.Clone(names), "accounts")
+	if len(r.Unconfirmed) > 0 {
+		names = append(names, "unconfirmed")
+	}
 	for _, crash := range r.Crashes {
 		t.Error(crash)
 	}
@@ -128,7 +133,10 @@ func (r *run) waitForWorld(description string, condition func() bool) {
 
 // recordRun starts a cluster and its first viewers, runs load, and returns the record.
 func recordRun(t *testing.T, load workload) *record {
-	binary := launchertest.BuildBinary(t)
+	binary := *binaryPath
+	if binary == "" {
+		binary = launchertest.BuildBinary(t)
+	}
 	directory := filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())
 	now := time.Now()
 	w := &world{
@@ -144,6 +152,7 @@ func recordRun(t *testing.T, load workload) *record {
 	// The file's cap is twice the real one, so the loss of the first change would show in the spend.
 	capDollars := computeDollars(0, int64(w.audienceCount)*load.paidKbps*windowMs)
 	w.record.WindowMs = windowMs
+	w.record.OriginUnixMs = w.origin.UnixMilli()
 	deployment := buildDeployment(w.origin, windowMs, 2*capDollars)
 	if load.field != nil {
 		describeField(deployment, &w.record, w.audienceCount)
@@ -194,7 +203,9 @@ func (r *run) runClients(runWorkload func(context.Context, *run)) {
 		r.clients.Go(func() { r.sampleEdge(ctx, metricsClient, edge) })
 	}
 	r.clients.Go(func() { r.superviseNodes(ctx) })
+	r.clients.Go(func() { r.world.sampleBudget(ctx, operator) })
 	runWorkload(ctx, r)
+	r.waitUntil("the spend is read", func() bool { return r.world.readSpend(ctx, operator) })
 }
 
 func runAllFaults(ctx context.Context, r *run) {
@@ -308,6 +319,7 @@ func (r *run) stopControllersAndLedgers(growAudience func()) {
 		w.update(func() {
 			w.record.OutageStartMs = startMs
 			w.record.OutageEndMs = w.getTimeMs()
+			w.record.Unconfirmed = append(w.record.Unconfirmed, period{"no controllers and ledgers", startMs, w.getTimeMs()})
 		})
 	})
 }

@@ -64,6 +64,12 @@ type record struct {
 	EdgeLoss         edgeLoss
 	Restore          *restore
 	EdgePartitions   []edgePartition
+	// Unconfirmed has the periods without a ledger, Holds those in which a ceiling may fall by one rung only, and
+	// Blackouts those in which every node was down.
+	Unconfirmed, Holds, Blackouts []period
+	BudgetSamples                 []budgetSample
+	Spend                         []admin.SpendRow
+	OriginUnixMs                  int64
 	// Applied is what the edges logged, in order of time. Replays is the output of steer audit replay, by node.
 	Applied []appliedLine
 	Replays map[string][]replayLine

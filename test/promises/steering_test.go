@@ -146,7 +146,7 @@ func (w *world) takeFieldReply(p *fieldPlayer, e *exchange, reply steeringReply,
 		}
 	}
 	p.pathways = pathways
-	p.expiresMs = sentMs + mediaURLLifetimeMs
+	p.expiresMs = sentMs + w.record.Field.getURLLifetimeMs()
 	origin, query, _ := strings.Cut(reply.ReloadURI, "/v1/steer?")
 	p.query = query
 	p.edge = w.routeRequest(*e, w.findEdge(origin))

@@ -1,0 +1,246 @@
+//go:build extended
+
+package promises
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+
+	"kiwara.example/steer/internal/admin"
+)
+
+// budgetSample is the budget of one status whose figures were current. AsOfMs is the time of its oldest data.
+type budgetSample struct {
+	AsOfMs, WindowStartMs                      int64
+	CapDollars, SpentDollars, CommittedDollars float64
+	IsCapPending                               bool
+}
+
+func (w *world) sampleBudget(ctx context.Context, client *admin.Client) {
+	for sleepFor(ctx, 1000) {
+		view, err := client.GetStatus(ctx)
+		if err != nil || !view.Budget.Coverage.IsCurrent() {
+			continue
+		}
+		budget := view.Budget
+		sample := budgetSample{
+			budget.Coverage.AsOf.UnixMilli() - w.origin.UnixMilli(), budget.WindowStart.UnixMilli() - w.origin.UnixMilli(),
+			budget.CapDollars, budget.SpentDollars, budget.CommittedDollars, budget.IsCapPending,
+		}
+		w.update(func() { w.record.BudgetSamples = append(w.record.BudgetSamples, sample) })
+	}
+}
+
+func (w *world) readSpend(ctx context.Context, client *admin.Client) bool {
+	rows, err := client.GetSpend(ctx, admin.SpendQuery{})
+	w.update(func() { w.record.Spend = rows })
+	return err == nil
+}
+
+// checkAccounts compares the figures of the status with the cap and the bill. The committed spend is within the cap
+// unless that is pending, and covers the bill so far. The spend of a window whose meters have reported is its bill.
+func checkAccounts(r *record) (v verdict) {
+	const (
+		// roundAgeMs covers the age of the round behind a status, and meterAgeMs that of the latest meter.
+		roundAgeMs = 5000
+		meterAgeMs = 30_000
+		// roundingRatio and maxSpendError are shares of the cap.
+		roundingRatio = 0.001
+		maxSpendError = 0.02
+	)
+	// billsUntil has the bill from time 0 until each second. The record of a packed workload has no downloads.
+	billsUntil := make([]float64, r.EndMs/1000+2)
+	computeCost := newDownloadPricer(r)
+	for _, d := range r.Downloads {
+		billsUntil[d.ServedMs/1000+1] += computeCost(d)
+	}
+	for second := 1; second < len(billsUntil); second++ {
+		billsUntil[second] += billsUntil[second-1]
+	}
+	var highestRatio, lowestSpentRatio float64
+	var pendingCount int
+	for _, s := range r.BudgetSamples {
+		if s.IsCapPending {
+			pendingCount++
+		} else if highestRatio = max(highestRatio, s.CommittedDollars/s.CapDollars); s.CommittedDollars > (1+roundingRatio)*s.CapDollars {
+			v.addViolation("%.4f of the cap is committed in %+v", s.CommittedDollars/s.CapDollars, s)
+		}
+		untilMs := min(s.AsOfMs-roundAgeMs, s.WindowStartMs+r.WindowMs, r.EndMs)
+		if s.WindowStartMs < 0 || untilMs <= s.WindowStartMs {
+			continue
+		}
+		bill := billsUntil[untilMs/1000] - billsUntil[s.WindowStartMs/1000]
+		lowestSpentRatio = min(lowestSpentRatio, (s.SpentDollars-bill)/s.CapDollars)
+		if s.CommittedDollars < bill-roundingRatio*s.CapDollars {
+			v.addViolation("the bill is already $%.6f in %+v", bill, s)
+		}
+	}
+	if len(r.BudgetSamples) == 0 {
+		v.addViolation("no status had a current budget")
+	}
+	v.summary = fmt.Sprintf("%d samples, %d pending; committed up to %.4f of the cap; spent up to %.4f of it below the bill; (steer spend - bill) / cap:",
+		len(r.BudgetSamples), pendingCount, highestRatio, -lowestSpentRatio)
+	reported := map[int64]float64{}
+	for _, row := range r.Spend {
+		reported[(row.WindowStart.UnixMilli()-r.OriginUnixMs)/r.WindowMs] += row.Dollars
+	}
+	var totalError float64
+	for window, bill := range computeBills(r) {
+		if int64(window+1)*r.WindowMs+meterAgeMs < r.EndMs {
+			share := (reported[int64(window)] - bill) / r.Writes[0].CapDollars
+			totalError += share
+			v.summary += fmt.Sprintf(" %+.3f", share)
+		}
+	}
+	// A gap in the readings can move spend between windows. The last closed one has no successor in the sum.
+	if len(r.Blackouts) == 0 && r.Restore == nil && math.Abs(totalError) > maxSpendError {
+		v.addViolation("steer spend differs from the bill of the closed windows by %+.3f of a cap", totalError)
+	}
+	return v
+}
+
+// checkUnconfirmed requires that no ceiling rises, and nobody is sent to a premium PoP, without the ledger.
+func checkUnconfirmed(r *record) (v verdict) {
+	// confirmationMs is the documented time for which a confirmation lasts, with the life of a batch.
+	const confirmationMs = 5000 + replyTimeoutMs
+	var replyCount, joinCount int
+	replaySessions(r, func(before playerState, e exchange) {
+		isInside := func(p period) bool { return e.SentMs > p.StartMs+confirmationMs && e.TakenMs < p.EndMs }
+		if e.IsLeaving || e.IsUndirected || !slices.ContainsFunc(r.Unconfirmed, isInside) {
+			return
+		}
+		replyCount++
+		if before.path == noPop {
+			joinCount++
+		} else if isRaise(before, e) || isPremium(e.MoveTo) && !isPremium(before.path) {
+			v.addViolation("%+v escalates from %+v without the ledger", e, before)
+		}
+	})
+	if replyCount == 0 {
+		v.addViolation("no reply was taken without the ledger")
+	}
+	v.summary = fmt.Sprintf("%d replies and %d joins without the ledger", replyCount, joinCount)
+	return v
+}
+
+// checkHolds requires that the ceiling of a module that plays on falls by at most one rung in each of r.Holds. Ceilings
+// alternate between adjacent rungs, so the reference is the lowest of the referenceMs before the period.
+func checkHolds(r *record) (v verdict) {
+	const referenceMs = 10_000
+	for _, p := range r.Holds {
+		references, lowest, isExempt := map[uint64]int{}, map[uint64]int{}, map[uint64]bool{}
+		replaySessions(r, func(before playerState, e exchange) {
+			if e.TakenMs < p.StartMs-referenceMs || before.sinceMs > p.EndMs {
+				return
+			}
+			if before.path == noPop || before.hasUnknownLifetime || (e.IsResuming || e.IsFallback) && e.TakenMs <= p.EndMs {
+				isExempt[e.Session] = true
+				return
+			}
+			// The ceiling of before was lowest at the end of its use.
+			rungs := lowest
+			if e.TakenMs <= p.StartMs {
+				rungs = references
+			}
+			rung := before.ceiling.findRung(min(e.TakenMs, p.EndMs))
+			if earlier, isKnown := rungs[e.Session]; !isKnown || rung < earlier {
+				rungs[e.Session] = rung
+			}
+		})
+		fallCounts := map[int]int{}
+		var sessionCount int
+		for _, session := range slices.Sorted(maps.Keys(references)) {
+			if rung, isKnown := lowest[session]; isKnown && !isExempt[session] {
+				sessionCount++
+				fallCounts[max(0, references[session]-rung)]++
+				if rung < references[session]-1 {
+					v.addViolation("session %d fell from rung %d to %d in %+v", session, references[session], rung, p)
+				}
+			}
+		}
+		if sessionCount == 0 {
+			v.addViolation("no session played through %+v", p)
+		}
+		v.summary += fmt.Sprintf("[%s: sessions by rungs lost %v] ", p.Name, fallCounts)
+	}
+	return v
+}
+
+// checkContinuity requires that the sessions which play when all nodes stop are served until they return.
+func checkContinuity(r *record) (v verdict) {
+	const (
+		maxWaitMs = 5000
+		// minShare allows for the sessions that end, or that pause and must then be admitted again.
+		minShare = 0.2
+	)
+	for _, p := range r.Blackouts {
+		servedMs := map[sessionAtPop]int64{}
+		first, last := map[uint64]bool{}, map[uint64]bool{}
+		for _, d := range r.Downloads {
+			key := sessionAtPop{d.Session, d.Pop}
+			previousMs, isKnown := servedMs[key]
+			isPlaying := isKnown && d.RequestedMs-previousMs < idleTimeoutMs/2
+			isInside := d.RequestedMs > p.StartMs && d.RequestedMs < p.EndMs
+			if isInside && isPlaying && (d.Status != http.StatusOK || d.ServedMs-d.RequestedMs > maxWaitMs) {
+				v.addViolation("%+v follows a download at %d ms", d, previousMs)
+			}
+			if d.Status != http.StatusOK {
+				continue
+			}
+			servedMs[key] = d.ServedMs
+			if d.ServedMs > p.StartMs-maxWaitMs && d.ServedMs < p.StartMs {
+				first[d.Session] = true
+			} else if d.ServedMs > p.EndMs-maxWaitMs && d.ServedMs < p.EndMs {
+				last[d.Session] = true
+			}
+		}
+		v.summary += fmt.Sprintf("%d sessions played at the start of the outage, and %d at its end", len(first), len(last))
+		if float64(len(last)) <= minShare*float64(len(first)) {
+			v.addViolation("%s", v.summary)
+		}
+	}
+	return v
+}
+
+// checkJoins limits the share of the joiners that wait, once the first audience has passed the headroom.
+func checkJoins(r *record) (v verdict) {
+	const (
+		startMs      = 60_000
+		maxWaitMs    = 10_000
+		maxLateShare = 0.005
+	)
+	requestedMs, admittedMs := map[uint64]int64{}, map[uint64]int64{}
+	for _, e := range r.Exchanges {
+		if e.Path != noPop || e.IsLeaving {
+			continue
+		}
+		if _, isKnown := requestedMs[e.Session]; !isKnown {
+			requestedMs[e.Session] = e.SentMs
+		}
+		if e.TakenMs != noTime {
+			admittedMs[e.Session] = e.TakenMs
+		}
+	}
+	var joinerCount, lateCount int
+	for session, sentMs := range requestedMs {
+		if sentMs < startMs || sentMs > r.EndMs-maxWaitMs {
+			continue
+		}
+		joinerCount++
+		if takenMs, isAdmitted := admittedMs[session]; !isAdmitted || takenMs-sentMs > maxWaitMs {
+			lateCount++
+		}
+	}
+	v.summary = fmt.Sprintf("%d of %d joiners waited over %d ms", lateCount, joinerCount, maxWaitMs)
+	for range max(0, lateCount-int(maxLateShare*float64(joinerCount))) {
+		v.addViolation("%s", v.summary)
+	}
+	if joinerCount == 0 {
+		v.addViolation("nobody asked to join")
+	}
+	return v
+}
