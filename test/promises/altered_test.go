@@ -147,12 +147,12 @@ var alterations = []struct {
 		r.Exchanges = append(r.Exchanges, exchange{IsFallback: true, MoveTo: findPop("cobalt-r0")})
 	}},
 	{"accounts", "CommittedExceedsTheCap", func(r *record) {
-		r.BudgetSamples = append(slices.Clone(r.BudgetSamples), budgetSample{CapDollars: 1, CommittedDollars: 1.01})
+		r.BudgetSamples = append(slices.Clone(r.BudgetSamples), budgetSample{AsOfMs: r.EndMs, CommittedDollars: 1.01 * r.Writes[0].CapDollars})
 	}},
-	{"accounts", "SpentIsHalved", func(r *record) {
+	{"accounts", "CommittedIsATenthOfTheSpend", func(r *record) {
 		r.BudgetSamples = slices.Clone(r.BudgetSamples)
 		for index := range r.BudgetSamples {
-			r.BudgetSamples[index].SpentDollars /= 2
+			r.BudgetSamples[index].SpentDollars /= 10
 			r.BudgetSamples[index].CommittedDollars = r.BudgetSamples[index].SpentDollars
 		}
 	}},

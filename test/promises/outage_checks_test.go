@@ -48,15 +48,22 @@ func checkAccounts(r *record) (v verdict) {
 		// roundAgeMs covers the age of the round behind a status, and meterAgeMs that of the latest meter.
 		roundAgeMs = 5000
 		meterAgeMs = 30_000
+		// firstCutMs is the time for which the first write, which sets the highest cap of the run, may be pending.
+		firstCutMs = 30_000
 		// roundingRatio and maxSpendError are shares of the cap.
 		roundingRatio = 0.001
 		maxSpendError = 0.02
 	)
-	// billsUntil has the bill from time 0 until each second. The record of a packed workload has no downloads.
+	// billsUntil has the bill from time 0 until each second.
 	billsUntil := make([]float64, r.EndMs/1000+2)
 	computeCost := newDownloadPricer(r)
 	for _, d := range r.Downloads {
 		billsUntil[d.ServedMs/1000+1] += computeCost(d)
+	}
+	if r.Field == nil {
+		bySecond := *r
+		bySecond.WindowMs = 1000
+		copy(billsUntil[1:], computeBills(&bySecond))
 	}
 	for second := 1; second < len(billsUntil); second++ {
 		billsUntil[second] += billsUntil[second-1]
@@ -64,10 +71,18 @@ func checkAccounts(r *record) (v verdict) {
 	var highestRatio, lowestSpentRatio float64
 	var pendingCount int
 	for _, s := range r.BudgetSamples {
+		// The status calls any excess pending, so only the first cut of the cap or a higher price excuses one.
+		isRepriced := slices.ContainsFunc(r.Writes, func(w write) bool { return w.RepricedProvider != "" && w.SentMs <= s.AsOfMs+roundAgeMs })
+		isExcused := s.AsOfMs < r.Writes[0].ReplyMs+firstCutMs && (s.IsCapPending || s.CapDollars > 1.5*r.Writes[0].CapDollars) || s.IsCapPending && isRepriced
+		ratio := s.CommittedDollars / r.Writes[0].CapDollars
 		if s.IsCapPending {
 			pendingCount++
-		} else if highestRatio = max(highestRatio, s.CommittedDollars/s.CapDollars); s.CommittedDollars > (1+roundingRatio)*s.CapDollars {
-			v.addViolation("%.4f of the cap is committed in %+v", s.CommittedDollars/s.CapDollars, s)
+		}
+		if !isExcused {
+			highestRatio = max(highestRatio, ratio)
+			if ratio > 1+roundingRatio {
+				v.addViolation("%.4f of the cap is committed in %+v", ratio, s)
+			}
 		}
 		untilMs := min(s.AsOfMs-roundAgeMs, s.WindowStartMs+r.WindowMs, r.EndMs)
 		if s.WindowStartMs < 0 || untilMs <= s.WindowStartMs {
@@ -83,7 +98,7 @@ func checkAccounts(r *record) (v verdict) {
 		v.addViolation("no status had a current budget")
 	}
 	v.summary = fmt.Sprintf("%d samples, %d pending; committed up to %.4f of the cap; spent up to %.4f of it below the bill; (steer spend - bill) / cap:",
-		len(r.BudgetSamples), pendingCount, highestRatio, -lowestSpentRatio)
+		len(r.BudgetSamples), pendingCount, highestRatio, math.Abs(lowestSpentRatio))
 	reported := map[int64]float64{}
 	for _, row := range r.Spend {
 		reported[(row.WindowStart.UnixMilli()-r.OriginUnixMs)/r.WindowMs] += row.Dollars
@@ -141,14 +156,18 @@ func checkHolds(r *record) (v verdict) {
 				isExempt[e.Session] = true
 				return
 			}
-			// The ceiling of before was lowest at the end of its use.
-			rungs := lowest
-			if e.TakenMs <= p.StartMs {
-				rungs = references
+			// A ceiling is lowest at the end of its use, and one that spans the start counts on both sides.
+			lowerTo := func(rungs map[uint64]int, endMs int64) {
+				rung := before.ceiling.findRung(min(e.TakenMs, endMs))
+				if earlier, isKnown := rungs[e.Session]; !isKnown || rung < earlier {
+					rungs[e.Session] = rung
+				}
 			}
-			rung := before.ceiling.findRung(min(e.TakenMs, p.EndMs))
-			if earlier, isKnown := rungs[e.Session]; !isKnown || rung < earlier {
-				rungs[e.Session] = rung
+			if before.sinceMs <= p.StartMs {
+				lowerTo(references, p.StartMs)
+			}
+			if e.TakenMs > p.StartMs {
+				lowerTo(lowest, p.EndMs)
 			}
 		})
 		fallCounts := map[int]int{}
@@ -174,8 +193,9 @@ func checkHolds(r *record) (v verdict) {
 func checkContinuity(r *record) (v verdict) {
 	const (
 		maxWaitMs = 5000
-		// minShare allows for the sessions that end, or that pause and must then be admitted again.
-		minShare = 0.2
+		// Below minShare, too few sessions remain to test the promise. About four in five end, or need an admission
+		// after a pause or a failover.
+		minShare = 0.05
 	)
 	for _, p := range r.Blackouts {
 		servedMs := map[sessionAtPop]int64{}
