@@ -71,7 +71,7 @@ func checkAccounts(r *record) (v verdict) {
 	var highestRatio, lowestSpentRatio float64
 	var pendingCount int
 	for _, s := range r.BudgetSamples {
-		// The status calls any excess pending, so only the first cut of the cap or a higher price excuses one.
+		// The status calls any excess pending in a window with a cut, so only the first cut of the cap or a higher price excuses one.
 		isRepriced := slices.ContainsFunc(r.Writes, func(w write) bool { return w.RepricedProvider != "" && w.SentMs <= s.AsOfMs+roundAgeMs })
 		isExcused := s.AsOfMs < r.Writes[0].ReplyMs+firstCutMs && (s.IsCapPending || s.CapDollars > 1.5*r.Writes[0].CapDollars) || s.IsCapPending && isRepriced
 		ratio := s.CommittedDollars / r.Writes[0].CapDollars
