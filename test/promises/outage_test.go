@@ -140,3 +140,14 @@ func TestStockPlayersComeAndGoWithoutGates(t *testing.T) {
 	}})
 	runChecks(t, r, "budget", "durability", "fencing", "joins", "overrides")
 }
+
+// The ledgers stop within seconds of the first meter reading, and miss two window boundaries.
+func TestSpendOfALedgerOutageSoonAfterTheFirstReading(t *testing.T) {
+	t.Parallel()
+	r := recordRun(t, workload{windowMs: shortWindowMs, paidKbps: capKbps, run: func(ctx context.Context, r *run) {
+		sleepFor(ctx, 3000)
+		r.restartNodes(r.listNames(config.RoleLedger), func() { r.sleepUntil(ctx, 2*shortWindowMs) })
+		r.sleepUntil(ctx, 4*shortWindowMs+5000)
+	}})
+	runChecks(t, r)
+}
