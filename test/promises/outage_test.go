@@ -134,7 +134,10 @@ func TestStockPlayersComeAndGoWithoutGates(t *testing.T) {
 		r.startPlayers(ctx, earlyPhaseCount, phaseCount)
 		for _, role := range []config.Role{config.RoleLedger, config.RoleController, config.RoleEdge} {
 			sleepFor(ctx, 60_000)
-			r.restartNodes(r.listNames(role)[:1], func() { sleepFor(ctx, 10_000) })
+			for _, name := range r.listNames(role) {
+				r.restartNodes([]string{name}, func() { sleepFor(ctx, 4000) })
+				r.waitUntil(name+" is ready again", func() bool { return r.isReady(ctx, name) })
+			}
 		}
 		r.sleepUntil(ctx, windowMs+5000)
 	}})
