@@ -32,6 +32,8 @@ const (
 	seatFactor = 1.6
 	// throttledDemandFactor is the ratio of requested to paid ceilings above which the spend limiters set the spend.
 	throttledDemandFactor = 1.07
+	// maxCountError is the share of the sessions by which their number changes in spending.GrowthPeriod without a fault or a join.
+	maxCountError = 0.04
 	// readingGapFactor is how much longer a PoP is expected to send no reading, as a multiple of the time since its last.
 	readingGapFactor = 4
 	// The pacing plans for such a gap only in the last 1/finalPartDivisor of a window. An earlier gap usually ends in time, and
@@ -68,8 +70,16 @@ func (l *leadership) measureGrowth() float64 {
 	return reportedGrowth * max(1, numeric.DivideOrZero(l.getViewerCount(), float64(last.viewerCount)))
 }
 
-// isMeterFilling reports whether the period of the measured spend rate starts before the known reports.
-func (l *leadership) isMeterFilling() bool { return l.meter.checkpoint-ratePeriod < l.meter.knownFrom }
+// isRateUnknown reports whether the period of the measured spend rate starts before the known reports, or whether the number of
+// reporting sessions has changed by more than the joins explain. Sessions that change their edge count twice or not at all.
+func (l *leadership) isRateUnknown() bool {
+	lowest, highest, joinCount := math.Inf(1), 0.0, 0.0
+	for _, sample := range l.recentRounds {
+		lowest, highest = min(lowest, float64(sample.viewerCount)), max(highest, float64(sample.viewerCount))
+		joinCount += float64(sample.joinCount)
+	}
+	return l.meter.checkpoint-ratePeriod < l.meter.knownFrom || highest-lowest > joinCount+maxCountError*highest+3*math.Sqrt(highest)
+}
 
 // pace updates the spend price from the settlement.
 func (l *leadership) pace(state *State, now clock.Millis) {
@@ -80,7 +90,7 @@ func (l *leadership) pace(state *State, now clock.Millis) {
 		Now: now, Topology: model.Topology, From: max(l.meter.checkpoint, model.Topology.Windows.StartOf(budget.window)),
 		Until: budget.until, MeasuredRate: s.usage.spendRate, MeasuredFrom: l.meter.checkpoint - ratePeriod,
 		MeasuredUntil: l.meter.checkpoint, FinalLength: checkpointDelay + renewalMargin + model.CeilingLength,
-		ViewerCount: l.getViewerCount(), ViewersPerSecond: l.measureGrowth(), IsMeterFilling: l.isMeterFilling(),
+		ViewerCount: l.getViewerCount(), ViewersPerSecond: l.measureGrowth(), IsRateUnknown: l.isRateUnknown(),
 		SmoothingLength: min(maxSmoothingLength, clock.Millis(2*(model.PeakFactor-1)*float64(maxSmoothingLength))),
 		MinRate:         min(s.usage.spendRate, money.Rate(s.reported.FloorRate)+l.audience.measuredRate),
 		IsThrottled:     float64(s.reported.RequestedRate) > throttledDemandFactor*float64(s.reported.PaidRate),
@@ -156,7 +166,7 @@ func (l *leadership) computePaceShare() float64 {
 	status := l.pacer.GetStatus()
 	// A new leader has not received the shards' bids yet, and cannot measure the spend rate.
 	isPaced := 2*status.BidViewerCount >= float64(reported.ViewerCount) && status.TargetKbps > 0
-	if isPaced || status.MeasuredRate == 0 || l.isMeterFilling() || reported.RequestedRate == 0 {
+	if isPaced || status.MeasuredRate == 0 || l.isRateUnknown() || reported.RequestedRate == 0 {
 		return 0
 	}
 	paidRate := float64(reported.PaidRate)

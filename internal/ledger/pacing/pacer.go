@@ -53,9 +53,9 @@ type Input struct {
 	SmoothingLength clock.Millis
 	// IsThrottled means that the edges grant less than the shards request.
 	IsThrottled bool
-	// IsMeterFilling means that the meter has not yet covered [MeasuredFrom, MeasuredUntil), so that MeasuredRate and
-	// Remaining are too low.
-	IsMeterFilling bool
+	// IsRateUnknown means that the meter or the reports do not cover [MeasuredFrom, MeasuredUntil), so that MeasuredRate
+	// is wrong.
+	IsRateUnknown bool
 }
 
 // Status is the result of the last update.
@@ -158,7 +158,7 @@ func (p *Pacer) approachTarget(input Input, spendKbps float64) float64 {
 		return clearing
 	}
 	// While the sessions of a dead edge move to its peers, the measured spend first lacks them and then counts some twice.
-	if input.IsMeterFilling || p.declinedAt >= input.MeasuredFrom {
+	if input.IsRateUnknown || p.declinedAt >= input.MeasuredFrom {
 		return last
 	}
 	// The measured spend swings with the sizes of the segments. A target that followed it would buy premium bytes in every dip.
@@ -202,7 +202,7 @@ func (p *Pacer) computeCorrection(input Input) float64 {
 			count++
 		}
 	}
-	if predictedKbps <= 0 || input.IsMeterFilling || p.demand.hasSuddenDecline() {
+	if predictedKbps <= 0 || input.IsRateUnknown || p.demand.hasSuddenDecline() {
 		// The viewers of the shards that have not bid yet are assumed to spend as much as the others.
 		return max(1, input.ViewerCount/max(1, p.status.BidViewerCount))
 	}
