@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/group"
@@ -13,14 +14,16 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-const (
+var (
 	// groupCapacityRatio is the ceiling of a PoP's groups relative to its target bitrate. They follow a cut later than a module.
-	groupCapacityRatio = 0.8
+	groupCapacityRatio = numeric.Tune("R", 0.8)
 	// groupRaiseMargin is the factor by which the proposed ceiling must exceed one that raises a group.
-	groupRaiseMargin = 1.04
+	groupRaiseMargin = numeric.Tune("H", 1.04)
 	// groupRaiseRatio bounds one raise, and groupRaiseInterval is the time after a decision in which its load shows.
-	groupRaiseRatio    = 1.3
-	groupRaiseInterval = 8 * clock.Second
+	groupRaiseRatio    = numeric.Tune("U", 1.3)
+	groupRaiseInterval = clock.Millis(numeric.Tune("I", 8000))
+	tS                 = numeric.Tune("S", 1)
+	tP                 = numeric.Tune("P", 1)
 	// groupWarmUp is the time for which a new leader holds the groups' ceilings, while its planner's averages settle.
 	groupWarmUp = 3 * clock.Second
 	// freezeMemory is the time after a frozen edge's heartbeat for which the groups' ceilings hold.
@@ -152,8 +155,8 @@ func (l *leader) computeGroupTarget(now clock.Millis, record *message.ShardRecor
 		kbps = l.price.TargetKbps * float64(t.LowestPrice) / float64(t.Pops[pop].Price)
 	}
 	for _, figures := range record.Figures.GetPops() {
-		if topology.PopID(figures.Pop) == pop && figures.TargetKbps != 0 && figures.CongestionPrice > 0 {
-			kbps = min(kbps, groupCapacityRatio*float64(min(figures.TargetKbps, cmp.Or(figures.SteadyKbps, figures.TargetKbps))))
+		if topology.PopID(figures.Pop) == pop && figures.TargetKbps != 0 && (figures.CongestionPrice > 0 || tP == 0) {
+			kbps = min(kbps, groupCapacityRatio*float64(min(figures.TargetKbps, cmp.Or(uint32(tS*float64(figures.SteadyKbps)), figures.TargetKbps))))
 		}
 	}
 	return max(kbps, float64(t.LowestKbps)), hasPrice

@@ -3,9 +3,11 @@ package edge
 import (
 	"slices"
 
+	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -65,3 +67,31 @@ func (e *Edge) ListGroupUpdates(known []uint64) (updates []*message.GroupUpdate)
 	}
 	return updates
 }
+
+// applyGroupCeiling sets the GroupKbps of report to its rung on pop. A player reports the bitrate of its variant, whichever segments
+// that lists.
+func (e *Edge) applyGroupCeiling(report *player.Report, pop topology.PopID) {
+	report.GroupKbps = 0
+	t := e.env.Settings.Topology
+	if report.Kind == player.Module || pop == topology.NoPop || !t.Pops[pop].HasSharedPlaylists || !e.env.Settings.IsSteered(report.Session) {
+		return
+	}
+	id := group.Assign(t, report.Cohort, report.Session)
+	report.GroupKbps = uint16(id.SelectKbps(t, report.Channel, e.leases.groups[id.Shard].log.GetHistory(pop).GetNewest()))
+	if pop == report.Path {
+		report.BitrateKbps = min(report.BitrateKbps, uint32(report.GroupKbps))
+	}
+}
+
+// isLimitedByGroups reports whether a gate or shared playlists limit the player of report on every PoP of its region, so that its
+// manifest need not.
+func (e *Edge) isLimitedByGroups(report *player.Report) bool {
+	t := e.env.Settings.Topology
+	region := &t.Regions[report.Cohort.Region()]
+	isUnlimited := func(pop topology.PopID) bool {
+		return t.Pops[pop].Gate == "" && !t.Pops[pop].HasSharedPlaylists && !t.Deployment.Pops[pop].Retired
+	}
+	return tM > 0 && region.HasSharedPlaylists && !t.Deployment.Budget.ReservesWorstCase && e.env.Settings.IsSteered(report.Session) && !slices.ContainsFunc(region.Pops, isUnlimited)
+}
+
+var tM = numeric.Tune("M", 1)

@@ -67,6 +67,7 @@ func (e *Edge) move(now clock.Millis, s *session, request *dispatch.Request, pro
 	}
 	if request.Report.Path == topology.NoPop && needsManifest(request.Report) {
 		e.selectManifest(now, request, target)
+		e.applyGroupCeiling(request.Report, target)
 	}
 	ladder := e.getLadder(request.Report)
 	rung := e.limitRung(now, request, leaseKbps, proposal.MoveRung)

@@ -21,7 +21,7 @@ func needsManifest(report *player.Report) bool {
 // cannot leave the gated PoPs keeps the whole ladder.
 func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop topology.PopID) {
 	report := request.Report
-	if e.isCeilingEnforced(report, pop) && !e.limiter.HasUngatedFallback(report) && !e.dispatcher.NeedsUngatedFallback(now, report.Cohort) {
+	if e.isLimitedByGroups(report) || e.isCeilingEnforced(report, pop) && !e.limiter.HasUngatedFallback(report) && !e.dispatcher.NeedsUngatedFallback(now, report.Cohort) {
 		return
 	}
 	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps())

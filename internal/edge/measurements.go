@@ -19,6 +19,7 @@ func (e *Edge) HandleMeasurements(now clock.Millis, reports []player.Report) {
 			int(report.Channel) >= len(e.env.Settings.Topology.Channels) {
 			e.counters.RejectedReportCount++
 		} else if report.Path != topology.NoPop && hasFreshMeasurement(now, report) {
+			e.applyGroupCeiling(report, report.Path)
 			history := &dispatch.Session{}
 			if _, s := e.sessions.locate(report.Session); s != nil {
 				history = &s.dispatch

@@ -70,6 +70,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 		resumedPop = report.Path
 		report.Path = topology.NoPop
 	}
+	e.applyGroupCeiling(report, report.Path)
 	e.noteArrival(now, s, report)
 	isFresh := hasFreshMeasurement(now, report)
 	s.reportedAt = now

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"math"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
@@ -75,7 +76,7 @@ func (d *Dispatcher) countSession(s *Session, kind player.Kind, pop topology.Pop
 	lifetimeMs := 1.5 * max(d.intervalMs, float32(s.gapMs))
 	if kind == player.Passive {
 		lifetimeMs *= 2
-		if view.classes[kind] == telemetry.ClassFixed {
+		if view.Gate != config.GateSelfRun {
 			lifetimeMs = passiveLifetimeMs
 		}
 	}

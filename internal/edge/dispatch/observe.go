@@ -92,6 +92,7 @@ func (d *Dispatcher) inferBitrate(s *Session, report *player.Report, topKbps uin
 	if report.Held.Kbps != 0 && (report.Kind == player.Module || d.pops[report.Path].Gate != "") {
 		kbps = min(kbps, report.Held.Kbps)
 	}
+	kbps = min(kbps, cmp.Or(uint32(report.GroupKbps), kbps))
 	ladder := d.channels[report.Channel].ladder
 	return ladder[ladder.FindRung(kbps)]
 }

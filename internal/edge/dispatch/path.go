@@ -311,7 +311,7 @@ func (d *Dispatcher) computeValue(c *decision, index int, rateKbps float32) floa
 	}
 	priceRatio := float32(view.Price) / float32(max(d.settings.Topology.LowestPrice, 1))
 	price := priceRatio/c.plan.getBudgetKbps(c.now, c.Lease) + c.plan.pops[pop].congestionPrice
-	if c.Report.Kind == player.Module || view.Gate != "" {
+	if c.Report.Kind == player.Module || view.Gate != "" || view.HasSharedPlaylists {
 		kbps = min(kbps, max(1/price, float32(c.channel.ladder[0])), float32(c.Lease.CeilingsKbps[index]))
 	}
 	return float32(math.Log(float64(kbps))) - price*(kbps+c.channel.audioKbps) - d.sumCosts(c, index)

@@ -87,7 +87,7 @@ func (v *popView) configure(pop *topology.Pop) {
 	v.Pop = pop
 	v.roundedCapacity = cmp.Or(v.roundedCapacity, unknownCapacityKbps)
 	for kind := range player.KindCount {
-		v.classes[kind] = telemetry.Classify(kind, pop.Gate)
+		v.classes[kind] = telemetry.Classify(kind, pop)
 	}
 }
 

@@ -204,7 +204,7 @@ func (l *SpendLimiter) estimateUse(now clock.Millis, c *SessionCharge, report *p
 	if report.Kind == player.Module && report.Flags&player.HasBitrate != 0 {
 		return channel.Renditions[channel.Ladder.FindRung(report.BitrateKbps)].BilledKbps + billedOverheadKbps
 	}
-	rung := l.model.FindTopRung(report)
+	rung := l.model.FindListedRung(report)
 	if report.Flags&player.HasBitrate != 0 {
 		rung = channel.Ladder.FindRung(report.BitrateKbps)
 	} else if report.Flags&player.HasThroughput != 0 {

@@ -21,7 +21,7 @@ const (
 const (
 	coversManifestBit = 0x80
 	forbidsRaiseBit   = 0x40
-	isUnpaidBit     = 0x20
+	isUnpaidBit       = 0x20
 )
 
 func appendTimes(buffer []byte, instants ...clock.Millis) []byte {

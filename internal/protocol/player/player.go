@@ -105,7 +105,9 @@ type Report struct {
 	OverheadKbps uint16
 	// MaxKbps is the top rung of the session's manifest or subscription, or 0 for the channel's.
 	MaxKbps uint16
-	Channel topology.ChannelID
+	// GroupKbps is 0, or the top rung that the shared playlists of Path list for the session. The edge sets it.
+	GroupKbps uint16
+	Channel   topology.ChannelID
 	// Path is the PoP in use, or topology.NoPop for a joiner.
 	Path topology.PopID
 	// ErrorCount is the number of failed requests on Path since the previous report.

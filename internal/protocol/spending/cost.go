@@ -190,7 +190,7 @@ func (m *CostModel) computeManifestKbps(channel *topology.Channel, rung int) int
 // ComputeLastingRate returns what the player of report spends on pop without any credit: its floor, or the top of its manifest.
 func (m *CostModel) ComputeLastingRate(report *player.Report, pop topology.PopID) money.Rate {
 	if m.IsUnbounded(report.Kind, pop) {
-		return m.ComputeManifestRate(report.Channel, pop, m.FindTopRung(report))
+		return m.ComputeManifestRate(report.Channel, pop, m.FindListedRung(report))
 	}
 	return m.ComputeFloorRate(report, pop)
 }
@@ -217,6 +217,14 @@ func (m *CostModel) FindTopRung(report *player.Report) int {
 		return len(channel.Ladder) - 1
 	}
 	return FindChargedRung(channel.Ladder, uint32(report.MaxKbps))
+}
+
+// FindListedRung returns FindTopRung, or the lower ceiling of the session's group. That can rise, so it is no worst case.
+func (m *CostModel) FindListedRung(report *player.Report) int {
+	if report.GroupKbps == 0 || m.Topology.Deployment.Budget.ReservesWorstCase {
+		return m.FindTopRung(report)
+	}
+	return min(m.FindTopRung(report), m.Topology.Channels[report.Channel].Ladder.FindRung(uint32(report.GroupKbps)))
 }
 
 // FindChargedRung returns the lowest rung that is at least kbps, or else the highest. A grant or a manifest can name a

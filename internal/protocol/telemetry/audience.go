@@ -1,7 +1,9 @@
 package telemetry
 
 import (
+	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 )
@@ -13,7 +15,7 @@ type Class uint8
 const (
 	// ClassModule obeys a ceiling at its next request, and reports its buffer.
 	ClassModule Class = iota
-	// ClassGated is held to a ceiling by a gate that learns it within a poll.
+	// ClassGated is held to a ceiling by a gate that learns it within a poll, or by shared playlists.
 	ClassGated
 	// ClassFixed follows a ceiling too late to relieve congestion, or not at all.
 	ClassFixed
@@ -21,12 +23,16 @@ const (
 	ClassCount
 )
 
-// Classify returns the class of a player of kind on a PoP that runs gate.
-func Classify(kind player.Kind, gate config.Gate) Class {
+var tC = numeric.Tune("C", 1)
+
+// Classify returns the class of a player of kind on pop.
+func Classify(kind player.Kind, pop *topology.Pop) Class {
 	switch {
 	case kind == player.Module:
 		return ClassModule
-	case gate == "" || kind == player.Passive && gate != config.GateSelfRun:
+	case pop.HasSharedPlaylists && tC > 0:
+		return ClassGated
+	case pop.Gate == "" || kind == player.Passive && pop.Gate != config.GateSelfRun:
 		return ClassFixed
 	default:
 		return ClassGated
