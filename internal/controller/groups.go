@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/group"
@@ -14,16 +13,19 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-var (
-	// groupCapacityRatio is the ceiling of a PoP's groups relative to its target bitrate. They follow a cut later than a module.
-	groupCapacityRatio = numeric.Tune("R", 0.8)
+// journal/shared-playlists.md has the choice of these values.
+const (
+	// groupCapacityRatio is the ceiling of a loaded PoP's groups relative to its target bitrate. They follow a cut 3 to 9 s after a module,
+	// and the target does not know of the passive players whose logs are late.
+	groupCapacityRatio = 0.5
+	// groupMoneyRatio is their highest ceiling relative to BudgetTerms.ViewerRate. That falls as the audience takes more than its share, and
+	// ends at 0 before joiners would have to wait. Most players stay well below a ceiling.
+	groupMoneyRatio = 2.5
 	// groupRaiseMargin is the factor by which the proposed ceiling must exceed one that raises a group.
-	groupRaiseMargin = numeric.Tune("H", 1.04)
+	groupRaiseMargin = 1.04
 	// groupRaiseRatio bounds one raise, and groupRaiseInterval is the time after a decision in which its load shows.
-	groupRaiseRatio    = numeric.Tune("U", 1.3)
-	groupRaiseInterval = clock.Millis(numeric.Tune("I", 8000))
-	tS                 = numeric.Tune("S", 1)
-	tP                 = numeric.Tune("P", 1)
+	groupRaiseRatio    = 1.2
+	groupRaiseInterval = 4 * clock.Second
 	// groupWarmUp is the time for which a new leader holds the groups' ceilings, while its planner's averages settle.
 	groupWarmUp = 3 * clock.Second
 	// freezeMemory is the time after a frozen edge's heartbeat for which the groups' ceilings hold.
@@ -102,7 +104,7 @@ func (l *leader) planPopGroups(now clock.Millis, record *message.ShardRecord, po
 	limits []*message.GroupLimit, isMeasured map[popDevice]bool) *message.GroupDecision {
 	next := &message.GroupDecision{Pop: uint32(pop), Limits: slices.Clip(limits)}
 	var evidence oldestTime
-	targetKbps, hasPrice := l.computeGroupTarget(now, record, pop, &evidence)
+	targetKbps, isFunded := l.computeGroupTarget(now, record, pop, &evidence)
 	isFrozen := now-l.groups.frozenAt <= freezeMemory
 	isHeld := isFrozen || now < l.issueFrom+groupWarmUp
 	isSettled := now-clock.Millis(previous.GetEffectiveAtMs()) >= groupRaiseInterval
@@ -114,7 +116,7 @@ func (l *leader) planPopGroups(now clock.Millis, record *message.ShardRecord, po
 		case isHeld:
 		case targetKbps < float64(min(kbps, uint32(class.MaxKbps), l.getTopology().TopKbps)):
 			kbps = uint32(targetKbps)
-		case mayRaise && hasPrice && isSettled:
+		case mayRaise && isFunded && isSettled:
 			kbps = max(kbps, uint32(min(targetKbps/groupRaiseMargin, l.computeRaiseLimit(kbps), group.Unlimited)))
 		}
 		next.CeilingsKbps = append(next.CeilingsKbps, kbps)
@@ -143,23 +145,29 @@ func (l *leader) computeRaiseLimit(kbps uint32) float64 {
 	return limitKbps
 }
 
-// computeGroupTarget returns the ceiling that the price of money and the plan of record permit on pop. The leases have the same
-// price, but a cohort of passive players has no lease. It adds the price's age to evidence.
-func (l *leader) computeGroupTarget(now clock.Millis, record *message.ShardRecord, pop topology.PopID, evidence *oldestTime) (kbps float64, hasPrice bool) {
+// computeGroupTarget returns the ceiling that the money and the plan of record permit on pop. The leases follow the same price of money,
+// but a cohort of passive players has no lease. It adds the price's age to evidence.
+func (l *leader) computeGroupTarget(now clock.Millis, record *message.ShardRecord, pop topology.PopID, evidence *oldestTime) (kbps float64, isFunded bool) {
 	t := l.getTopology()
 	kbps = math.Inf(1)
 	if t.Deployment.Steering.Mode == config.ModeShadow {
 		return kbps, true
 	}
-	if hasPrice = record.BudgetConfirmed && l.price.TargetKbps > 0 && evidence.include(now, l.price.OldestMs); hasPrice {
-		kbps = l.price.TargetKbps * float64(t.LowestPrice) / float64(t.Pops[pop].Price)
+	price := float64(t.Pops[pop].Price)
+	terms := l.seller.GetTerms()
+	if isFunded = record.BudgetConfirmed && now-clock.Millis(terms.GetRoundAtMs()) <= confirmationTimeout; isFunded {
+		encoding := t.GetMainChannel().Encoding
+		kbps = groupMoneyRatio*float64(terms.ViewerRate)/price/(1+encoding.OverheadRatio) - float64(encoding.AudioKbps)
+	}
+	if isFunded && l.price.TargetKbps > 0 && evidence.include(now, l.price.OldestMs) {
+		kbps = min(kbps, l.price.TargetKbps*float64(t.LowestPrice)/price)
 	}
 	for _, figures := range record.Figures.GetPops() {
-		if topology.PopID(figures.Pop) == pop && figures.TargetKbps != 0 && (figures.CongestionPrice > 0 || tP == 0) {
-			kbps = min(kbps, groupCapacityRatio*float64(min(figures.TargetKbps, cmp.Or(uint32(tS*float64(figures.SteadyKbps)), figures.TargetKbps))))
+		if topology.PopID(figures.Pop) == pop && figures.TargetKbps != 0 && figures.CongestionPrice > 0 {
+			kbps = min(kbps, groupCapacityRatio*float64(min(figures.TargetKbps, cmp.Or(figures.SteadyKbps, figures.TargetKbps))))
 		}
 	}
-	return max(kbps, float64(t.LowestKbps)), hasPrice
+	return max(kbps, float64(t.LowestKbps)), isFunded
 }
 
 // isRequestedAndConfirmed reports whether the PoP has just requested the playlists of the device class, and a fresh probe or

@@ -3,7 +3,6 @@ package edge
 import (
 	"slices"
 
-	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/protocol/message"
@@ -82,16 +81,3 @@ func (e *Edge) applyGroupCeiling(report *player.Report, pop topology.PopID) {
 		report.BitrateKbps = min(report.BitrateKbps, uint32(report.GroupKbps))
 	}
 }
-
-// isLimitedByGroups reports whether a gate or shared playlists limit the player of report on every PoP of its region, so that its
-// manifest need not.
-func (e *Edge) isLimitedByGroups(report *player.Report) bool {
-	t := e.env.Settings.Topology
-	region := &t.Regions[report.Cohort.Region()]
-	isUnlimited := func(pop topology.PopID) bool {
-		return t.Pops[pop].Gate == "" && !t.Pops[pop].HasSharedPlaylists && !t.Deployment.Pops[pop].Retired
-	}
-	return tM > 0 && region.HasSharedPlaylists && !t.Deployment.Budget.ReservesWorstCase && e.env.Settings.IsSteered(report.Session) && !slices.ContainsFunc(region.Pops, isUnlimited)
-}
-
-var tM = numeric.Tune("M", 1)

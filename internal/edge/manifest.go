@@ -18,10 +18,11 @@ func needsManifest(report *player.Report) bool {
 }
 
 // selectManifest lowers the MaxKbps of request's report to the top of the manifest for a start on pop. A session that
-// cannot leave the gated PoPs keeps the whole ladder.
+// cannot leave the PoPs with a gate or shared playlists keeps the whole ladder.
 func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop topology.PopID) {
 	report := request.Report
-	if e.isLimitedByGroups(report) || e.isCeilingEnforced(report, pop) && !e.limiter.HasUngatedFallback(report) && !e.dispatcher.NeedsUngatedFallback(now, report.Cohort) {
+	if e.limiter.FollowsGroups() && e.env.Settings.IsSteered(report.Session) ||
+		e.isCeilingEnforced(report, pop) && !e.limiter.HasUngatedFallback(report) && !e.dispatcher.NeedsUngatedFallback(now, report.Cohort) {
 		return
 	}
 	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps())

@@ -156,10 +156,13 @@ func getGatedShare(reported *message.Audience) float64 {
 }
 
 // countManifests sets manifestRate from the reports, and from unseenRate, which only the meters show. A fall beyond the usual departures
-// counts as a pause.
-func (a *audience) countManifests(now clock.Millis, reported *message.Audience, unseenRate money.Rate) {
+// counts as a pause, unless shared playlists can explain it, and can make room for the players that return.
+func (a *audience) countManifests(now clock.Millis, model *spending.CostModel, reported *message.Audience, unseenRate money.Rate) {
 	a.measuredRate = money.Rate(reported.ManifestRate) + unseenRate
 	peakRate := money.Rate(updatePeak(a.ManifestPeak, now, pauseLength, int64(min(a.measuredRate, money.Rate(a.ManifestRate)))))
+	if model.FollowsGroups {
+		peakRate = 0
+	}
 	a.manifestRate = max(a.measuredRate, min(peakRate, money.Rate(a.ManifestRate))).Scale(manifestMargin)
 	a.unseenCount = numeric.DivideOrZero(min(float64(unseenRate), a.ManifestRate)*a.ManifestCount, a.ManifestRate)
 }

@@ -178,7 +178,7 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 	s.usage = m.sumUsage()
 	silentLength, gatedLength := findSilentLengths(state.model, clock.Millis(l.terms.IdleLengthMs), s.usage.meterLag)
 	a.countFloors(now, reported, l.arrivals.FloorRate, silentLength, gatedLength, s.usage.unexplainedRate)
-	a.countManifests(now, reported, s.usage.unseenRate)
+	a.countManifests(now, state.model, reported, s.usage.unseenRate)
 	s.audienceRate = a.floorRate + a.manifestRate
 	l.recordSample(now, reported)
 	l.arrivals = &message.ArrivalSums{}

@@ -219,3 +219,6 @@ func (s *Seller) Commit(state *message.Escrow) {
 
 // Abort follows a record that will not be committed.
 func (s *Seller) Abort() { s.pending = nil }
+
+// GetTerms returns the ledger's newest terms, or nil.
+func (s *Seller) GetTerms() *message.BudgetTerms { return s.terms }

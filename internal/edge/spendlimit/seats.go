@@ -143,6 +143,9 @@ func (l *SpendLimiter) HasUngatedFallback(report *player.Report) bool {
 	return l.model.HasUngatedFallback(report)
 }
 
+// FollowsGroups is that of spending.CostModel.
+func (l *SpendLimiter) FollowsGroups() bool { return l.model.FollowsGroups }
+
 // ComputeViewerKbps returns the mean billed bitrate of the joiners' manifests at the lowest price.
 func (l *SpendLimiter) ComputeViewerKbps() float64 {
 	return float64(l.terms.ViewerRate) / float64(l.model.Topology.LowestPrice)

@@ -4,6 +4,7 @@ package spending
 
 import (
 	"cmp"
+	"slices"
 
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
@@ -75,6 +76,9 @@ type CostModel struct {
 	ExpectedViewerCount int
 	// StandardFloorRate is the floor of a player with a token bucket, on the first channel at FallbackPrice.
 	StandardFloorRate money.Rate
+	// FollowsGroups means that a gate or shared playlists limit the players without the module on every PoP, so that their manifests
+	// need not. The worst case disregards shared playlists.
+	FollowsGroups bool
 	// CheapestPop has the lowest price.
 	CheapestPop topology.PopID
 }
@@ -112,6 +116,9 @@ func NewCostModel(t *topology.Topology) *CostModel {
 		}
 		m.addPop(t, topology.PopID(id))
 	}
+	isShared := func(provider config.Provider) bool { return provider.SharedPlaylists }
+	isUnlimited := func(pop topology.Pop) bool { return pop.Gate == "" && !pop.HasSharedPlaylists }
+	m.FollowsGroups = slices.ContainsFunc(t.Deployment.Providers, isShared) && !slices.ContainsFunc(t.Pops, isUnlimited) && !t.Deployment.Budget.ReservesWorstCase
 	m.RegionPrices = make([]FallbackPrices, len(t.Regions))
 	for index, region := range t.Regions {
 		for _, id := range region.Pops {

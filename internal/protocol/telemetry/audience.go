@@ -1,7 +1,6 @@
 package telemetry
 
 import (
-	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
@@ -23,14 +22,12 @@ const (
 	ClassCount
 )
 
-var tC = numeric.Tune("C", 1)
-
 // Classify returns the class of a player of kind on pop.
 func Classify(kind player.Kind, pop *topology.Pop) Class {
 	switch {
 	case kind == player.Module:
 		return ClassModule
-	case pop.HasSharedPlaylists && tC > 0:
+	case pop.HasSharedPlaylists:
 		return ClassGated
 	case pop.Gate == "" || kind == player.Passive && pop.Gate != config.GateSelfRun:
 		return ClassFixed

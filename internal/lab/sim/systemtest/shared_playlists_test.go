@@ -76,8 +76,7 @@ func TestGroupsRiseOnlyWithEvidenceAndTheLedger(t *testing.T) {
 			t.Parallel()
 			s := newSharedScenario()
 			if c.losesTelemetry {
-				s.Events = append(s.Events, scenario.Event{At: 45 * time.Second, For: 75 * time.Second, Type: scenario.EventTelemetryLoss, Fraction: 1,
-					Cohorts: "*/*/" + s.Topology.DeviceClasses[0].Name})
+				s.Events = append(s.Events, scenario.Event{At: 45 * time.Second, For: 75 * time.Second, Type: scenario.EventTelemetryLoss, Cohorts: "*/*/*", Fraction: 1})
 			}
 			system := startSystem(t, s, engine.Options{})
 			for _, role := range c.pausedRoles {
