@@ -110,12 +110,16 @@ components:
           format: double
           type: number
         committed_dollars:
-          description: The most that the window can cost without another grant.
+          description: The spend so far, plus the shards' slices and the audience's floors and manifests until the window's end.
           format: double
           type: number
         coverage:
           $ref: "#/components/schemas/Coverage"
           description: Of the spend. If it is partial, a bound stands in for the missing sources.
+        enforced_viewer_count:
+          description: The viewers that a module or a gate limits. Their spend is paid in advance.
+          format: int64
+          type: integer
         estimated_dollars:
           description: The part of spent_dollars that no meter confirms.
           format: double
@@ -138,6 +142,10 @@ components:
           description: The lowest cap that the window can still meet.
           format: double
           type: number
+        manifest_viewer_count:
+          description: The viewers that only their manifests limit, with an estimate of those that do not report. Their spend is reserved as it is measured.
+          format: int64
+          type: integer
         next_cap_dollars:
           description: The cap of the next window.
           format: double
@@ -1251,6 +1259,43 @@ components:
         - address
         - admin_address
       type: object
+    NodeFreeze:
+      additionalProperties: false
+      properties:
+        author:
+          type: string
+        changed_at:
+          format: date-time
+          type: string
+        confirmed_members:
+          description: The edges of pools that have shown this node the order.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        credential:
+          description: The token's kind, and the first 8 digits of its SHA-256 digest.
+          pattern: ^[ -~]{0,200}$
+          type: string
+        is_frozen:
+          type: boolean
+        reason:
+          type: string
+        source_address:
+          description: In the form 'A via B', only B was observed, and B named A.
+          pattern: ^[ -~]{0,200}$
+          type: string
+        unconfirmed_members:
+          description: The other edges of pools that this node has heard in the last 15 s.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+      required:
+        - is_frozen
+      type: object
     NodeFreezeRequest:
       additionalProperties: false
       properties:
@@ -2343,7 +2388,7 @@ paths:
       summary: Check that one edge can load files
   /v1/node/freeze:
     put:
-      description: Served by the roles [edge ledger].
+      description: Served by the roles [edge ledger pop-agent].
       operationId: setNodeFreeze
       requestBody:
         content:
@@ -2356,7 +2401,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: "#/components/schemas/Freeze"
+                $ref: "#/components/schemas/NodeFreeze"
           description: OK
         default:
           content:
@@ -2398,7 +2443,7 @@ paths:
       summary: Get one ledger's incidents and timeline
   /v1/node/ledgers:
     get:
-      description: Served by the roles [edge].
+      description: Served by the roles [edge pop-agent].
       operationId: getNodeLedgers
       responses:
         "200":
@@ -2415,7 +2460,7 @@ paths:
           description: Error
       security:
         - node-api: []
-      summary: List the ledgers in one edge's settings
+      summary: List the ledgers in one node's settings
   /v1/node/resume:
     post:
       description: Served by the roles [controller].

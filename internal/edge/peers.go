@@ -70,17 +70,10 @@ func newPeerTracker(env role.Environment) *peerTracker {
 // reconfigure keeps the reports of the peers that t still has.
 func (p *peerTracker) reconfigure(t *topology.Topology) {
 	p.topology = t
-	var ids []topology.NodeID
-	for _, region := range t.ListEdgeRegions(p.env.Self) {
-		ids = append(ids, t.Regions[region].Edges...)
-	}
-	slices.Sort(ids)
 	previous := p.peers
 	p.peers = nil
-	for _, id := range slices.Compact(ids) {
-		if id != p.env.Self {
-			p.peers = append(p.peers, peer{id: id})
-		}
+	for _, id := range t.ListEdgePeers(p.env.Self) {
+		p.peers = append(p.peers, peer{id: id})
 	}
 	for _, known := range previous {
 		p.record(known.receivedAt, known.id, known.report)
@@ -130,7 +123,7 @@ func (e *Edge) shouldRedirectJoiners(now clock.Millis) bool {
 	return !e.limiter.HasSupplier() && slices.ContainsFunc(e.peers.peers, func(other peer) bool { return other.isAvailable(now) && other.report.HasCredit })
 }
 
-// SendToPeers sends payload to each edge that shares a region with this one.
+// SendToPeers sends payload to each node of topology.ListEdgePeers.
 func (e *Edge) SendToPeers(payload proto.Message) { e.peers.sendToAll(payload) }
 
 // SetWrongClock says whether the edge's clock is proven to disagree with most nodes, among them a peer.

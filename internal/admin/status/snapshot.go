@@ -23,8 +23,9 @@ const (
 
 // Snapshot is what a ledger has received. It shares nothing mutable with the ledger.
 type Snapshot struct {
-	Now      clock.Millis
-	Self     topology.NodeID
+	Now  clock.Millis
+	Self topology.NodeID
+	// Settings has the members of the pools in its topology.
 	Settings *settings.Settings
 	Statuses map[topology.NodeID]*message.NodeStatus
 	// Spend is the settled spend of the current budget window, or nil if there is none yet.
@@ -220,6 +221,7 @@ func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
 		SpentDollars: spent.Dollars(), CommittedDollars: committed.Dollars(), IsCapPending: ledger.GetIsCapPending(),
 		EstimatedDollars: min(spent, money.Micros(ledger.GetEstimatedMicros())+s.computeFinalEstimate(window)).Dollars(),
 		LowestCapDollars: money.Micros(ledger.GetLowestCapMicros()).Dollars(), TargetKbps: ledger.GetTargetKbps(),
+		EnforcedViewerCount: ledger.GetEnforcedViewerCount(), ManifestViewerCount: ledger.GetManifestViewerCount(),
 		// Without a leader's forecast, the current rate is extrapolated.
 		ForecastDollars: cmp.Or(money.Micros(ledger.GetForecastMicros()), spent+spendRate.CostOver(max(0, end-s.Now))).Dollars(),
 	}
@@ -270,7 +272,7 @@ func (s *Snapshot) buildPops(audiences HeadcountByKey) []Pop {
 
 func (s *Snapshot) buildNodes() []Node {
 	var nodes []Node
-	for _, configured := range s.Settings.Topology.Deployment.Nodes {
+	for _, configured := range s.Settings.Topology.Processes {
 		id := topology.NodeID(configured.Name)
 		last := s.Statuses[id]
 		node := Node{
