@@ -18,9 +18,6 @@ const (
 	// groupCapacityRatio is the ceiling of a loaded PoP's groups relative to its target bitrate. They follow a cut 3 to 9 s after a module,
 	// and the target does not know of the passive players whose logs are late.
 	groupCapacityRatio = 0.5
-	// groupMoneyRatio is their highest ceiling relative to BudgetTerms.ViewerRate. That falls as the audience takes more than its share, and
-	// ends at 0 before joiners would have to wait. Most players stay well below a ceiling.
-	groupMoneyRatio = 2.5
 	// groupRaiseMargin is the factor by which the proposed ceiling must exceed one that raises a group.
 	groupRaiseMargin = 1.04
 	// groupRaiseRatio bounds one raise, and groupRaiseInterval is the time after a decision in which its load shows.
@@ -32,8 +29,10 @@ const (
 	freezeMemory = 3 * clock.Second
 )
 
-// groupReports is what the edges have told a leader about its groups.
-type groupReports struct {
+// groupState is a leader's soft state of its groups.
+type groupState struct {
+	// fundedKbps is planner.Output.GroupKbps of the present round, or nil if that had no plan or no confirmed budget.
+	fundedKbps     []float64
 	sequenceByEdge map[topology.NodeID]uint64
 	// deliveredSequence is the highest that any edge has had.
 	deliveredSequence uint64
@@ -48,7 +47,7 @@ type popDevice struct {
 	device int
 }
 
-func (g *groupReports) record(now clock.Millis, edge topology.NodeID, position *message.GroupPosition) {
+func (g *groupState) record(now clock.Millis, edge topology.NodeID, position *message.GroupPosition) {
 	if g.sequenceByEdge == nil {
 		g.sequenceByEdge, g.requestedAt = map[topology.NodeID]uint64{}, map[popDevice]clock.Millis{}
 	}
@@ -153,14 +152,11 @@ func (l *leader) computeGroupTarget(now clock.Millis, record *message.ShardRecor
 	if t.Deployment.Steering.Mode == config.ModeShadow {
 		return kbps, true
 	}
-	price := float64(t.Pops[pop].Price)
-	terms := l.seller.GetTerms()
-	if isFunded = record.BudgetConfirmed && now-clock.Millis(terms.GetRoundAtMs()) <= confirmationTimeout; isFunded {
-		encoding := t.GetMainChannel().Encoding
-		kbps = groupMoneyRatio*float64(terms.ViewerRate)/price/(1+encoding.OverheadRatio) - float64(encoding.AudioKbps)
+	if isFunded = l.groups.fundedKbps != nil; isFunded {
+		kbps = l.groups.fundedKbps[pop]
 	}
 	if isFunded && l.price.TargetKbps > 0 && evidence.include(now, l.price.OldestMs) {
-		kbps = min(kbps, l.price.TargetKbps*float64(t.LowestPrice)/price)
+		kbps = min(kbps, l.price.TargetKbps*float64(t.LowestPrice)/float64(t.Pops[pop].Price))
 	}
 	for _, figures := range record.Figures.GetPops() {
 		if topology.PopID(figures.Pop) == pop && figures.TargetKbps != 0 && figures.CongestionPrice > 0 {

@@ -56,7 +56,7 @@ type leader struct {
 	cutOffAt clock.Millis
 	// batchNumberByEdge has the highest batch number that each edge has reported to this leader.
 	batchNumberByEdge map[topology.NodeID]uint64
-	groups            groupReports
+	groups            groupState
 }
 
 // proposal is a record that awaits its commit. Its nonces were received before it was proposed, so the commit proves

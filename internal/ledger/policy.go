@@ -100,7 +100,7 @@ func (l *leadership) buildTerms(state *State, now clock.Millis, freeMoney money.
 }
 
 // computeViewerRate returns BudgetTerms.ViewerRate: an equal share for the audience that a joiner is likely to be part of, less what the
-// earlier manifests have taken beyond theirs.
+// earlier manifests have taken beyond theirs. Shared playlists give that share to the earlier viewers too.
 func (l *leadership) computeViewerRate(model *spending.CostModel, affordableRate money.Rate, reservedShare float64) money.Rate {
 	reported, a := l.settlement.reported, &l.audience
 	viewerCount := l.getViewerCount()
@@ -109,8 +109,10 @@ func (l *leadership) computeViewerRate(model *spending.CostModel, affordableRate
 	expectedCount := min(cmp.Or(float64(model.ExpectedViewerCount), forecastCount), maxGrowthFactor*max(forecastCount, minForecastViewerCount))
 	forecastCount = max(1, forecastCount, expectedCount)
 	shareRate := targetManifestShare * float64(affordableRate) / forecastCount
-	excessRate := max(0, float64(a.measuredRate)-taperShare*shareRate*(float64(reported.ManifestCount)+a.unseenCount))
-	shareRate -= excessRate / max(forecastCount-viewerCount, forecastCount/4)
+	if !model.FollowsGroups {
+		excessRate := max(0, float64(a.measuredRate)-taperShare*shareRate*(float64(reported.ManifestCount)+a.unseenCount))
+		shareRate -= excessRate / max(forecastCount-viewerCount, forecastCount/4)
+	}
 	return money.Rate(max(0, shareRate) * min(max((fullShare-reservedShare)/(fullShare-taperShare), 0), 1))
 }
 

@@ -18,6 +18,8 @@ type Input struct {
 	// TargetKbps is the ledger's target bitrate, or 0 if there is none.
 	TargetKbps      float64
 	BudgetConfirmed bool
+	// ViewerKbps is BudgetTerms.ViewerRate as a billed bitrate at the lowest price.
+	ViewerKbps float64
 	// Leases is parallel to Shard.Cohorts. An element is nil if the cohort has no lease.
 	Leases []*message.Lease
 }
@@ -29,6 +31,8 @@ type Output struct {
 	CapacityBids []*message.CapacityBid
 	SpendBid     *message.SpendBid
 	Figures      *message.PlanFigures
+	// GroupKbps is indexed by PopID, and has the ceiling that the money permits for shared playlists. It is nil without those.
+	GroupKbps []float64
 	// OldestMs is the time of the oldest measurement that the plan used beyond its Input, or 0.
 	OldestMs clock.Millis
 }
@@ -108,5 +112,6 @@ func (p *shardPlanner) Plan(input Input) Output {
 	}
 	output.SpendBid = state.buildSpendBid()
 	output.Figures = state.buildFigures()
+	output.GroupKbps = state.listGroupCeilings()
 	return output
 }
