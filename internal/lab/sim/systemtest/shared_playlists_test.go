@@ -52,9 +52,10 @@ func TestSharedPlaylistsRelieveCongestionAndRecover(t *testing.T) {
 	s = newSharedScenario()
 	s.Conditions.SharedPlaylists = false
 	unshared := startSystem(t, s, engine.Options{}).requirePromises()
-	t.Logf("stall ratio %.4f with shared playlists, %.4f without", shared.StallRatio, unshared.StallRatio)
-	if shared.StallRatio > unshared.StallRatio/2 {
-		t.Error("shared playlists do not halve the stalls")
+	// The planner sees the loss after 6 s, and a player that is short of buffer gets a cut up to 9 s later.
+	later, unsharedLater := computeMean(shared, 40, 120, getStallRatio), computeMean(unshared, 40, 120, getStallRatio)
+	if shared.StallRatio > unshared.StallRatio || later > unsharedLater/2 {
+		t.Errorf("the stall ratio is %.4f, and %.4f from 40 s on; without shared playlists %.4f and %.4f", shared.StallRatio, later, unshared.StallRatio, unsharedLater)
 	}
 	if before, after := computeMean(shared, 10, 20, getBitrate), computeMean(shared, 110, 120, getBitrate); after < 0.8*before {
 		t.Errorf("the bitrate is %.0f kbit/s a minute after the incident, and was %.0f", after, before)
