@@ -94,7 +94,7 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 	addSilent(&a.Silent, now, departedRate-gatedRate, lengths.module)
 	addSilent(&a.Silent, now, gatedRate, lengths.gated)
 	addSilent(&a.Joiners, now, joinerRate, lengths.joiner)
-	a.removeSilent(now, departedRate+joinerRate-lostRate)
+	a.addDuplicate(now, a.removeSilent(now, departedRate+joinerRate-lostRate))
 
 	isForgotten := func(s *message.SilentFloors) bool { return s.Rate == 0 || now > clock.Millis(s.UntilMs)+maxMeterWait }
 	a.Silent, a.Joiners = slices.DeleteFunc(a.Silent, isForgotten), slices.DeleteFunc(a.Joiners, isForgotten)
@@ -131,8 +131,8 @@ func addSilent(list *[]*message.SilentFloors, now clock.Millis, rate int64, leng
 }
 
 // removeSilent takes a growth that no arrival explains for the first reports of joiners, and then for the return of the sessions that
-// last fell silent.
-func (a *audience) removeSilent(now clock.Millis, rate int64) {
+// last fell silent. It returns the rest.
+func (a *audience) removeSilent(now clock.Millis, rate int64) int64 {
 	for _, silent := range slices.Backward(slices.Concat(a.Silent, a.Joiners)) {
 		// Such a session may not be one of those whose floors have ended.
 		if now < clock.Millis(silent.UntilMs) {
@@ -141,10 +141,14 @@ func (a *audience) removeSilent(now clock.Millis, rate int64) {
 			rate -= returnedRate
 		}
 	}
-	if a.Duplicate.Rate == 0 {
-		a.Duplicate.UntilMs = int64(now + duplicateLength)
-	}
+	return rate
+}
+
+// addDuplicate takes rate for sessions that count twice. The end is the mean by rate, so that an earlier small growth does not end a
+// large one early.
+func (a *audience) addDuplicate(now clock.Millis, rate int64) {
 	a.Duplicate.Rate += rate
+	a.Duplicate.UntilMs += int64(numeric.DivideOrZero(rate, a.Duplicate.Rate) * float64(int64(now+duplicateLength)-a.Duplicate.UntilMs))
 }
 
 // sumSilentGatedRate returns the silent floors that still count and may be those of players without the module.
@@ -166,14 +170,12 @@ func getGatedShare(reported *message.Audience) float64 {
 }
 
 // countManifests sets manifestRate from the reports, and from unseenRate, which only the meters show. A fall beyond the usual departures
-// counts as a pause, unless shared playlists can explain it, and can make room for the players that return.
-func (a *audience) countManifests(now clock.Millis, model *spending.CostModel, reported *message.Audience, unseenRate money.Rate) {
+// counts as a pause. arrivedRate is the recent joiners, which may be in neither.
+func (a *audience) countManifests(now clock.Millis, reported *message.Audience, unseenRate, arrivedRate money.Rate) {
 	a.measuredRate = money.Rate(reported.ManifestRate) + unseenRate
 	peakRate := money.Rate(updatePeak(a.ManifestPeak, now, pauseLength, int64(min(a.measuredRate, money.Rate(a.ManifestRate)))))
-	if model.FollowsGroups {
-		peakRate = 0
-	}
-	a.manifestRate = max(a.measuredRate, min(peakRate, money.Rate(a.ManifestRate))).Scale(manifestMargin)
+	a.manifestRate = max(a.measuredRate, min(max(peakRate, a.measuredRate+arrivedRate), money.Rate(a.ManifestRate)))
+	a.manifestRate += min(a.manifestRate, money.Rate(a.ManifestRate)).Scale(manifestMargin - 1)
 	a.unseenCount = numeric.DivideOrZero(min(float64(unseenRate), a.ManifestRate)*a.ManifestCount, a.ManifestRate)
 }
 
