@@ -37,6 +37,8 @@ type budgetWatcher struct {
 	// grants is by session.
 	grants  map[uint64]*sessionGrants
 	tariffs map[*topology.Topology]*tariff
+	// tariffChangedAt is when an edge last changed its tariff. It may have valued any earlier grant at the previous one.
+	tariffChangedAt clock.Millis
 	// unadmittedAt is the true time of the last grant to a session that played without a floor.
 	unadmittedAt clock.Millis
 	// receipt is that of the newest round. roundTimes has the true time at which each round was first sent.

@@ -133,7 +133,7 @@ func (w *budgetWatcher) recordGrant(s *sessionGrants, g issuedGrant) {
 	}
 	w.refreshTariff(edge)
 	t := edge.tariff
-	if s.tariff != nil && s.tariff != t && len(s.paid) > 0 {
+	if len(s.paid) > 0 && (s.tariff != t || s.issuedAt <= w.tariffChangedAt) {
 		s.unpricedUntil = max(s.unpricedUntil, s.paid[len(s.paid)-1].until)
 	}
 	if edge.previousTariff != nil && g.at <= edge.tariffFrom || int(g.pop) >= len(t.Pops) {

@@ -27,6 +27,9 @@ func (w *budgetWatcher) refreshTariff(edge *edgeAccount) {
 		}
 	}
 	if w.tariffs[t] != edge.tariff {
+		if edge.tariff != nil {
+			w.tariffChangedAt = w.simulation.Cluster.Now()
+		}
 		edge.previousTariff, edge.tariff, edge.tariffFrom = edge.tariff, w.tariffs[t], w.simulation.Cluster.Now()
 	}
 }
