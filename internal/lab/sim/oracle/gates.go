@@ -40,24 +40,24 @@ func (w *gateWatcher) checkReplies(exchange *engine.Exchange) {
 		poll := &exchange.Polls[index]
 		if state := &poll.State; state.Kind != player.Module && poll.HasDirective {
 			w.sessionCohorts[state.Session] = w.cohorts[state.Cohort]
-			w.checkGateGrant(exchange.Process, gateSession{state.Path, state.Session}, gateGrant{state.Ceiling, state.IssuedAt})
+			// The edge may have restarted with another clock while the reply was in flight.
+			w.checkGateGrant(exchange.Process, gateSession{state.Path, state.Session}, gateGrant{state.Ceiling, state.IssuedAt}, poll.RepliedAt-exchange.HandledAt)
 		}
 	}
 }
 
 func (w *gateWatcher) checkGatePushes(pushes *engine.Pushes) {
 	for _, push := range pushes.ToGates {
-		w.checkGateGrant(pushes.Process, gateSession{push.Pop, push.Session}, gateGrant{push.Grant, push.IssuedAt})
+		w.checkGateGrant(pushes.Process, gateSession{push.Pop, push.Session}, gateGrant{push.Grant, push.IssuedAt}, w.topology.Windows.Origin+pushes.Process.GetClockError())
 	}
 }
 
-// checkGateGrant stores grant, whose times are still on the clock of edge, unless the gate has a newer one.
-func (w *gateWatcher) checkGateGrant(edge *cluster.Process, key gateSession, grant gateGrant) {
+// checkGateGrant stores grant, whose times are still offset ahead of the true ones, unless the gate has a newer one.
+func (w *gateWatcher) checkGateGrant(edge *cluster.Process, key gateSession, grant gateGrant, offset clock.Millis) {
 	cohort := w.sessionCohorts[key.session]
 	if cohort == nil || grant.Kbps == 0 || key.pop == topology.NoPop || w.topology.Pops[key.pop].Gate == "" {
 		return
 	}
-	offset := w.topology.Windows.Origin + edge.GetClockError()
 	grant.issuedAt -= offset
 	grant.CeilingUntil -= offset
 	grant.ReducedUntil -= offset
