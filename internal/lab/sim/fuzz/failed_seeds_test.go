@@ -3,17 +3,21 @@
 package fuzz
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
-
-	"kiwara.example/steer/internal/lab/require"
 )
 
 // failedPlans are the plans that have ever failed. journal/fault-simulation.md describes the bugs.
 var failedPlans = slices.Concat(
+	// Edges got too little money after a restore without their disks, or after crashes.
+	listReducedPlan(12366, 109, 113, 115), listReducedPlan(37317, 113, 115), listReducedPlan(206464, 4, 111, 113), listReducedPlan(5920, 111, 113),
+	listReducedPlan(17362, 104, 109, 130), listReducedPlan(200540, 4, 7, 12, 130), listReducedPlan(37164, 0, 109, 113, 129, 130),
+	listReducedPlan(201747, 1, 7, 100), []*Plan{NewPlan(19470), NewPlan(2425)},
+	// An edge missed a change of the ladder and its reversal.
+	listReducedPlan(39013, 111, 123, 126),
+	// A dip of an edge's money, or a report at another edge, cut a held ceiling.
+	listReducedPlan(203274, 117, 133), listReducedPlan(202573, 1, 117, 129), listReducedPlan(207262, 0, 2, 4, 117), listReducedPlan(300020, 105, 125, 128, 131),
 	// A restored ledger replaced the settings that an edge on a foreign directory had from a peer.
 	listReducedPlan(42543, 0, 111, 113, 114, 133),
 	// A waiting joiner without measurements kept its cohort fresh.
@@ -292,28 +296,4 @@ func TestSeedsThatOnceFailedPass(t *testing.T) {
 			}
 		})
 	}
-}
-
-// findUnusedMoney returns the violation of a plan in which the edges get too little money. Any other violation fails t.
-func findUnusedMoney(t *testing.T, plan *Plan) error {
-	outcome := runPlan(t, plan)
-	if outcome.Violations.Sum() == 1 && strings.Contains(outcome.Examples[0], "and could use") {
-		return errors.New(outcome.Examples[0])
-	}
-	if outcome.HasFailed() {
-		t.Fatal(outcome.Describe())
-	}
-	return nil
-}
-
-// In this plan both edges restart while the floors of their passive players take most of the cap.
-func TestEdgesGetMoneyAfterARestartWithPassivePlayers(t *testing.T) {
-	t.Parallel()
-	require.ExpectedFailure(t, "killed_edge_reservation", findUnusedMoney(t, NewPlan(19470)))
-}
-
-// In this plan both edges lose their directories during a restore, and a PoP has no gate.
-func TestEdgesGetMoneyAfterARestoreWithoutTheirDisks(t *testing.T) {
-	t.Parallel()
-	require.ExpectedFailure(t, "restore_without_edge_disks", findUnusedMoney(t, NewPlan(2425)))
 }

@@ -15,11 +15,6 @@ func TestPollsAtRandomEdgesRaiseNoCeilingWithoutTheLedger(t *testing.T) {
 	require.ExpectedFailure(t, "raise-across-edges", violations)
 }
 
-func TestReportsAtRandomEdgesCutNoStaleCeiling(t *testing.T) {
-	t.Parallel()
-	require.ExpectedFailure(t, "cut-across-edges", collectViolations(t, "its newest measurement was from", listReducedPlan(300020, 105, 125, 128, 131)))
-}
-
 func TestSimultaneousRetriesOfJoinersAreAdmitted(t *testing.T) {
 	t.Parallel()
 	violations := collectViolations(t, "has refused every joiner", listReducedPlan(42665, 1, 2, 4, 108, 125), listReducedPlan(206787, 109))
@@ -29,11 +24,4 @@ func TestSimultaneousRetriesOfJoinersAreAdmitted(t *testing.T) {
 func TestTokensReturnSoonAfterTheSettingsOfATrial(t *testing.T) {
 	t.Parallel()
 	require.ExpectedFailure(t, "trial-settings-without-ledger", collectViolations(t, "and the edges hold 0 tokens", listReducedPlan(208424, 5, 6, 7, 114)))
-}
-
-func TestDipOfTheAllowanceCutsNoFrozenCeiling(t *testing.T) {
-	t.Parallel()
-	violations := collectViolations(t, "it was frozen since", listReducedPlan(203274, 117, 133), listReducedPlan(202573, 1, 117, 129),
-		listReducedPlan(207262, 0, 2, 4, 117))
-	require.ExpectedFailure(t, "allowance-dip-in-freeze", violations)
 }
