@@ -29,7 +29,11 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 	// No receipt may have the sessions that report now.
 	reported, _ := l.leadership.sumRequests(halted, now)
 	floorRate := max(receipt.FloorRate, reported.FloorRate)
-	audienceRate := money.Rate(floorRate + receipt.ManifestRate)
+	manifestRate := receipt.ManifestRate
+	if receipt.RoundAtMs == 0 {
+		manifestRate = int64(l.measureUngatedRate(m))
+	}
+	audienceRate := money.Rate(floorRate + manifestRate)
 	totals := open.listTotals(audienceRate)
 	// The liabilities bound the spend from coveredFrom on.
 	coveredFrom := now - spending.MaxRequestAge - checkpointDelay
@@ -86,10 +90,21 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 	// The whole audience counts as silent until it reports or the meters show it, as after a pause.
 	untilMs := int64(now + findSilentLengths(recovered, now, min(maxIdleLength, 2*windows.Length)).gated)
 	rebuilt.Meter.Audience = &message.AudienceEstimate{
-		Silent: []*message.SilentFloors{{Rate: floorRate, UntilMs: untilMs}}, ManifestRate: float64(receipt.ManifestRate),
-		ManifestPeak: &message.RecentPeak{FromMs: int64(now), Previous: receipt.ManifestRate}, SettingsVersion: halted.terms.findVersionAt(recovered.roundAt),
+		Silent: []*message.SilentFloors{{Rate: floorRate, UntilMs: untilMs}}, ManifestRate: float64(manifestRate),
+		ManifestPeak: &message.RecentPeak{FromMs: int64(now), Previous: manifestRate}, SettingsVersion: halted.terms.findVersionAt(recovered.roundAt),
 	}
 	return rebuilt
+}
+
+// measureUngatedRate returns the spend rate between the last two known readings of each PoP without a gate.
+func (l *Ledger) measureUngatedRate(m *meter) (total money.Rate) {
+	for id, pop := range m.model.Topology.Pops {
+		if chain := l.listReadings(m, topology.PopID(id)); pop.Gate == "" && len(chain) > 1 && !isReset(chain[len(chain)-2], chain[len(chain)-1]) {
+			rate, _, _ := (&popMeter{readings: chain[len(chain)-2:]}).measureRate(pop.Price)
+			total += rate
+		}
+	}
+	return total
 }
 
 // recoverAccounts returns the accounts that the shards still have, and one for the rest of the money of receipt.

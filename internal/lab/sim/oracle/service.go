@@ -32,7 +32,7 @@ func (w *budgetWatcher) expectService(deadline clock.Millis) {
 			floorRate := w.sumReservedFloors()
 			affordableRate := w.computeAffordableRate(false) - max(0, floorRate-activeRate)
 			isMoneyInUse = isMoneyInUse || float64(heldRate) >= minUsedShare*float64(min(requestedRate, affordableRate))
-			audienceRate, availableRate := floorRate+w.receipt.GetManifestRate(), w.computeAffordableRate(true)
+			audienceRate, availableRate := floorRate+waitingCount*int64(spending.NewCostModel(w.topology).StandardFloorRate)+w.receipt.GetManifestRate(), w.computeAffordableRate(true)
 			if floorMargin*float64(audienceRate) > float64(availableRate) {
 				waitingCount = 0
 			}
