@@ -58,9 +58,13 @@ func (b *buyer) getAge(now clock.Millis) clock.Millis { return now - clock.Milli
 
 // NewSeller continues from state, which is the shard's committed one or nil.
 func NewSeller(now clock.Millis, env role.Environment, shard topology.ShardID, state *message.Escrow) *Seller {
-	return &Seller{
+	s := &Seller{
 		shard: shard, send: env.Send, startedAt: now, processStartedAt: env.StartedAt, state: state, allocated: spending.DecodeSchedule(state.GetAllocated()),
 	}
+	if arrivals := state.GetArrivals(); arrivals != nil {
+		spending.AddArrivals(s.arrivals.OpenBatch(), arrivals)
+	}
+	return s
 }
 
 // RecordRequest queues request for the next sale, unless it is no newer than the last of its process.
@@ -128,6 +132,7 @@ func (s *Seller) BuildRecord(now clock.Millis) *message.Escrow {
 	s.soldAt = now
 	from := now - clock.Second - spending.Guard
 	record := &message.Escrow{OpenedAtMs: cmp.Or(s.state.GetOpenedAtMs(), int64(now)), Slice: s.offered, AllocatedSeatRate: s.state.GetAllocatedSeatRate()}
+	record.Arrivals = s.arrivals.SumBatches()
 	s.pending = &sale{record: record, allocated: s.allocated.DropBefore(from)}
 	bound := spending.DecodeSchedule(s.state.GetAllocated())
 	if factor := s.offered.GetRiseFactor(); factor > 1 {

@@ -246,3 +246,33 @@ func TestSliceRequestDoesNotGrowWithTheEdges(t *testing.T) {
 		t.Errorf("the request and the state have %d bytes with 10 edges, and %d with 1000", small, large)
 	}
 }
+
+func TestSuccessorReportsTheArrivalsThatTheLedgerHasNotAcknowledged(t *testing.T) {
+	f := newFixture()
+	for range 3 {
+		request := f.buildRequest(1, spending.NoSpend, 0)
+		request.AcceptedRequestMs, request.Arrivals = int64(f.now), &message.ArrivalSums{Sequence: int64(f.now), ManifestRate: 100}
+		f.RecordRequest(f.now, "edge-1", request)
+		f.sell()
+		f.requestSlice()
+	}
+	f.electLeader()
+	f.now += 2 * clock.Second
+	if rate := f.requestSlice().Arrivals.GetManifestRate(); rate != 300 {
+		t.Errorf("the successor reports manifests of %d, expected 300", rate)
+	}
+}
+
+func TestSuccessorWithAnEarlierClockSellsNoSecondAgain(t *testing.T) {
+	f := newFixture()
+	f.request(2, spending.NewConstant(sliceRate).EndAt(f.now+clock.Minute), 0)
+	f.sell()
+	f.now += 2 * clock.Minute
+	f.request(3, spending.NoSpend, 0)
+	f.sell()
+	f.now -= 2 * clock.Minute
+	f.electLeader()
+	if rate, _ := f.buy(); rate > 1 {
+		t.Errorf("the successor sells a rate of %d, expected 0", rate)
+	}
+}

@@ -1163,8 +1163,10 @@ type Escrow struct {
 	Allocated *Schedule `protobuf:"bytes,3,opt,name=allocated,proto3" json:"allocated,omitempty"`
 	// allocated_seat_rate is cumulative.
 	AllocatedSeatRate int64 `protobuf:"varint,4,opt,name=allocated_seat_rate,json=allocatedSeatRate,proto3" json:"allocated_seat_rate,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// arrivals is those that the edges have been told to drop, and that the ledger has not acknowledged.
+	Arrivals      *ArrivalSums `protobuf:"bytes,5,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Escrow) Reset() {
@@ -1223,6 +1225,13 @@ func (x *Escrow) GetAllocatedSeatRate() int64 {
 		return x.AllocatedSeatRate
 	}
 	return 0
+}
+
+func (x *Escrow) GetArrivals() *ArrivalSums {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
 }
 
 // MeterReading is a PoP's cumulative byte counter.
@@ -1658,13 +1667,14 @@ const file_budget_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\x05slice\x18\x02 \x01(\v2\f.steer.SliceR\x05slice\x12+\n" +
 	"\x11arrivals_sequence\x18\x03 \x01(\x03R\x10arrivalsSequence\x12(\n" +
-	"\x05terms\x18\x04 \x01(\v2\x12.steer.BudgetTermsR\x05terms\"\xad\x01\n" +
+	"\x05terms\x18\x04 \x01(\v2\x12.steer.BudgetTermsR\x05terms\"\xdd\x01\n" +
 	"\x06Escrow\x12 \n" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\"\n" +
 	"\x05slice\x18\x02 \x01(\v2\f.steer.SliceR\x05slice\x12-\n" +
 	"\tallocated\x18\x03 \x01(\v2\x0f.steer.ScheduleR\tallocated\x12.\n" +
-	"\x13allocated_seat_rate\x18\x04 \x01(\x03R\x11allocatedSeatRate\"\xdd\x01\n" +
+	"\x13allocated_seat_rate\x18\x04 \x01(\x03R\x11allocatedSeatRate\x12.\n" +
+	"\barrivals\x18\x05 \x01(\v2\x12.steer.ArrivalSumsR\barrivals\"\xdd\x01\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +
 	"\rmetered_at_ms\x18\x02 \x01(\x03R\vmeteredAtMs\x12)\n" +
@@ -1743,13 +1753,14 @@ var file_budget_proto_depIdxs = []int32{
 	5,  // 14: steer.SliceReply.terms:type_name -> steer.BudgetTerms
 	9,  // 15: steer.Escrow.slice:type_name -> steer.Slice
 	0,  // 16: steer.Escrow.allocated:type_name -> steer.Schedule
-	12, // 17: steer.MeterReadings.readings:type_name -> steer.MeterReading
-	12, // 18: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	3,  // 17: steer.Escrow.arrivals:type_name -> steer.ArrivalSums
+	12, // 18: steer.MeterReadings.readings:type_name -> steer.MeterReading
+	12, // 19: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_budget_proto_init() }

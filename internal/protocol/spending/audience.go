@@ -97,6 +97,16 @@ func (q *ArrivalQueue) TakeBatch(now clock.Millis) (batch *message.ArrivalSums, 
 	return q.sent, q.unsent.GetFloorRate() + q.unsent.GetManifestRate()
 }
 
+// SumBatches returns all that has not been acknowledged, or nil.
+func (q *ArrivalQueue) SumBatches() (sum *message.ArrivalSums) {
+	if q.sent != nil || q.unsent != nil {
+		sum = &message.ArrivalSums{}
+		AddArrivals(sum, q.sent)
+		AddArrivals(sum, q.unsent)
+	}
+	return sum
+}
+
 // Acknowledge drops the batch with sequence.
 func (q *ArrivalQueue) Acknowledge(sequence int64) {
 	if q.sent.GetSequence() == sequence {

@@ -26,3 +26,11 @@ func collectViolations(t *testing.T, expectedPattern string, plans ...[]*Plan) (
 	return violations
 }
 
+func TestStatusCommitsAtMostTheCap(t *testing.T) {
+	t.Parallel()
+	plans := []*Plan{NewPlan(17), NewPlan(21), NewPlan(42), NewPlan(88), NewPlan(123)}
+	for _, plan := range plans {
+		plan.ChecksStatus = true
+	}
+	require.ExpectedFailure(t, "status_overstates_commitment", collectViolations(t, "the ledger's status has", plans))
+}

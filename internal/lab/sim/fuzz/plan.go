@@ -34,6 +34,8 @@ type Plan struct {
 	NewPopProvider string
 	// IsWholeWindow marks a plan of NewWholeWindowPlan.
 	IsWholeWindow bool
+	// ChecksStatus adds Oracle.ExpectStatusWithinCap.
+	ChecksStatus bool
 }
 
 // generator draws the values of a plan or a fault.

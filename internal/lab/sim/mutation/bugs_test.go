@@ -64,8 +64,8 @@ var plantedBugs = []mutation{
 	{"stuck counter is an idle PoP", checker.Budget, []edit{{"ledger/reading.go", "pop.stuckFrom = pop.getMeteredAt()", "pop.stuckFrom = 0"}}},
 	{"reported spend gets the current price", oracle.Liveness, []edit{
 		{"ledger/reading.go", "m.terms.findPriceAt(id, from)", "m.model.Topology.Pops[id].Price, spending.Forever"}}},
-	{"increment is dated at its end", oracle.Liveness, []edit{
-		{"ledger/reading.go", "m.recordProviderSpend(id, from, until, fromBytes, ", "m.recordProviderSpend(id, until-1, until, fromBytes, "}}},
+	{"increment is dated at one end of its interval", checker.Budget, []edit{
+		{"ledger/reading.go", "added := m.finalizeEstimates(id, from, until, cost)", "added := unexplained"}}},
 	{"new leader forgets the charges of a late meter", checker.Budget, []edit{{"ledger/meter.go", "decodeEstimates(encoded.Charges)", "nil"}}},
 	{"edge raises ceilings without the ledger", checker.Budget, []edit{{"edge/dispatch/dispatcher.go", "return r.Fresh && r.BudgetConfirmed", "return r.Fresh"}}},
 	{"budget confirmation never expires", checker.Budget, []edit{neverUnconfirm}},
