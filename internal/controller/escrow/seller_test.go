@@ -52,7 +52,8 @@ func (f *fixture) offer(slice *message.Slice) {
 
 func (f *fixture) buildRequest(incarnation uint64, lacking spending.Schedule, neededSeatRate money.Rate) *message.CreditRequest {
 	return &message.CreditRequest{
-		Incarnation: incarnation, SentAtMs: int64(f.now), Lacking: lacking.Encode(), Audience: &message.Audience{EdgeCount: 1, NeededSeatRate: int64(neededSeatRate)},
+		Incarnation: incarnation, SentAtMs: int64(f.now), AcceptedRequestMs: int64(f.now - 1),
+		Lacking: lacking.Encode(), Audience: &message.Audience{EdgeCount: 1, NeededSeatRate: int64(neededSeatRate)},
 	}
 }
 
@@ -251,7 +252,7 @@ func TestSuccessorReportsTheArrivalsThatTheLedgerHasNotAcknowledged(t *testing.T
 	f := newFixture()
 	for range 3 {
 		request := f.buildRequest(1, spending.NoSpend, 0)
-		request.AcceptedRequestMs, request.Arrivals = int64(f.now), &message.ArrivalSums{Sequence: int64(f.now), ManifestRate: 100}
+		request.Arrivals = &message.ArrivalSums{Sequence: int64(f.now), ManifestRate: 100}
 		f.RecordRequest(f.now, "edge-1", request)
 		f.sell()
 		f.requestSlice()
