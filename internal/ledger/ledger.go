@@ -145,7 +145,11 @@ func (l *Ledger) receiveReadings(now clock.Millis, from topology.NodeID, reading
 	}
 	for _, baseline := range readings.WindowBaselines {
 		if int(baseline.Pop) < len(pops) && pops[baseline.Pop].ReportsTo(from) {
-			l.leadership.meter.pops[baseline.Pop].recordBaseline(baseline)
+			pop := &l.leadership.meter.pops[baseline.Pop]
+			pop.recordBaseline(baseline)
+			if pop.getLastReading() == nil {
+				pop.earlierReadings = l.listReadings(l.leadership.meter, topology.PopID(baseline.Pop))
+			}
 		}
 	}
 }

@@ -54,8 +54,10 @@ type popMeter struct {
 	queue    []*message.MeterReading
 	// baseline is the earliest of the pop-agents' window baselines that followed readings. It may be nil.
 	baseline *message.MeterReading
-	charges  estimates
-	usage    popUsage
+	// earlierReadings are those that the pop-agents have kept. They are set only until the first reading is applied.
+	earlierReadings []*message.MeterReading
+	charges         estimates
+	usage           popUsage
 	// stalledSince and stuckFrom are those of message.PopMeter.
 	stalledSince, stuckFrom clock.Millis
 	// shortfall is PopMeter.ShortfallMicros. It counts until the next rise, because the counter may have stuck.

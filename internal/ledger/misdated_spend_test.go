@@ -67,6 +67,28 @@ func TestBaselineDividesThePassiveSpendOfLostReadings(t *testing.T) {
 	requireWithin(t, "reported spend / bill", w.sumReportedSpend(0)/w.bills[0], 0.999, 1.001)
 }
 
+func TestBaselinesShowTheSpendBeforeTheFirstReading(t *testing.T) {
+	t.Parallel()
+	options := defaultOptions
+	options.arePopsSilent = true
+	w := newWorld(t, options)
+	var baselines []*message.MeterReading
+	for id, pop := range w.pops {
+		baselines = append(baselines, &message.MeterReading{Pop: uint32(id), MeteredAtMs: int64(w.now), CumulativeBytes: pop.byteCount, MeterEpoch: pop.epoch})
+	}
+	w.runUntil(40)
+	for id := range w.pops {
+		w.pops[id].isSilent = false
+	}
+	w.beforeSend = func(payload proto.Message) {
+		if readings, isReadings := payload.(*message.MeterReadings); isReadings {
+			readings.WindowBaselines = baselines
+		}
+	}
+	w.runUntil(50)
+	requireWithin(t, "reported spend / bill", w.sumReportedSpend(0)/w.bills[0], 0.95, 1.001)
+}
+
 func TestPassiveSpendOfAGapHasItsWindow(t *testing.T) {
 	t.Parallel()
 	w := newEmptyPassiveWorld(t, false)

@@ -77,6 +77,10 @@ func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.M
 	m.pops[id].shortfall = 0
 	switch {
 	case from == 0:
+		// An earlier leader may have stopped before it committed a reading.
+		earlier := slices.DeleteFunc(m.pops[id].earlierReadings, func(r *message.MeterReading) bool { return r.MeteredAtMs >= next.MeteredAtMs })
+		m.replayReadings(id, append(earlier, next), until)
+		m.pops[id].earlierReadings = nil
 	case isRestart:
 		cost := m.terms.findHighestPrice(id, from, until).CostOf(next.CumulativeBytes)
 		m.recordProviderSpend(id, from, until, 0, next.CumulativeBytes)

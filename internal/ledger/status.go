@@ -40,7 +40,9 @@ func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	window := windows.WindowAt(now)
 	ledger := &message.LedgerStatus{Window: int64(window), HaltReason: l.state.halt.GetReason(), TargetKbps: l.GetPacing().TargetKbps}
 	ledger.Term, ledger.Leading = l.host.GetLeadership(Group)
-	if current, isKnown := l.GetWindowStatus(window); isKnown {
+	current, isKnown := l.GetWindowStatus(window)
+	ledger.AwaitsFirstRound = ledger.Leading && !isKnown
+	if isKnown {
 		ledger.SpentMicros = int64(current.Spent)
 		ledger.ForecastMicros = int64(current.Forecast)
 		ledger.DoubtfulMeterPops = l.leadership.meter.listDoubtfulPops()

@@ -105,7 +105,7 @@ func (s *Snapshot) measureSpendCoverage(leader topology.NodeID) Coverage {
 	ledger := s.Statuses[cmp.Or(leader, s.Self)].GetLedger()
 	roundAt := clock.Millis(ledger.GetRoundAtMs())
 	window := s.findBudgetWindow(leader)
-	isStale := leader == "" || s.Now-roundAt > nodestatus.MaxAge
+	isStale := leader == "" || ledger.GetAwaitsFirstRound() || s.Now-roundAt > nodestatus.MaxAge
 	switch {
 	case roundAt == 0 || topology.BudgetWindow(ledger.GetWindow()) != window || isStale && t.Windows.WindowAt(roundAt) != window:
 		coverage.State = CoverageUnknown

@@ -1457,8 +1457,10 @@ type LedgerStatus struct {
 	// A module or a gate limits enforced_viewer_count viewers. Only their manifests limit manifest_viewer_count, which is an estimate.
 	EnforcedViewerCount int64 `protobuf:"varint,80,opt,name=enforced_viewer_count,json=enforcedViewerCount,proto3" json:"enforced_viewer_count,omitempty"`
 	ManifestViewerCount int64 `protobuf:"varint,81,opt,name=manifest_viewer_count,json=manifestViewerCount,proto3" json:"manifest_viewer_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// awaits_first_round means that this leader has not built a round in its term, so it sets only the fields that every replica does.
+	AwaitsFirstRound bool `protobuf:"varint,90,opt,name=awaits_first_round,json=awaitsFirstRound,proto3" json:"awaits_first_round,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
@@ -1629,6 +1631,13 @@ func (x *LedgerStatus) GetManifestViewerCount() int64 {
 		return x.ManifestViewerCount
 	}
 	return 0
+}
+
+func (x *LedgerStatus) GetAwaitsFirstRound() bool {
+	if x != nil {
+		return x.AwaitsFirstRound
+	}
+	return false
 }
 
 // Freeze is the emergency freeze. Nodes gossip it, and the one with the highest changed_at_ms wins.
@@ -1872,7 +1881,7 @@ const file_status_proto_rawDesc = "" +
 	"\x0eadvert_problem\x18\x15 \x01(\tR\radvertProblem\x12%\n" +
 	"\x0eavailable_kbps\x18\x1e \x01(\x03R\ravailableKbps\x12#\n" +
 	"\rfailing_count\x18\x1f \x01(\x02R\ffailingCount\x12%\n" +
-	"\x0eprogress_count\x18  \x01(\x02R\rprogressCount\"\x9c\x06\n" +
+	"\x0eprogress_count\x18  \x01(\x02R\rprogressCount\"\xca\x06\n" +
 	"\fLedgerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
@@ -1896,7 +1905,8 @@ const file_status_proto_rawDesc = "" +
 	"\x0eunmetered_pops\x18F \x03(\rR\runmeteredPops\x12*\n" +
 	"\x11hears_other_roles\x18G \x01(\bR\x0fhearsOtherRoles\x122\n" +
 	"\x15enforced_viewer_count\x18P \x01(\x03R\x13enforcedViewerCount\x122\n" +
-	"\x15manifest_viewer_count\x18Q \x01(\x03R\x13manifestViewerCount\"\xea\x01\n" +
+	"\x15manifest_viewer_count\x18Q \x01(\x03R\x13manifestViewerCount\x12,\n" +
+	"\x12awaits_first_round\x18Z \x01(\bR\x10awaitsFirstRound\"\xea\x01\n" +
 	"\x06Freeze\x12\"\n" +
 	"\rchanged_at_ms\x18\x01 \x01(\x03R\vchangedAtMs\x12\x16\n" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12\x16\n" +
