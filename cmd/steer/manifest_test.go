@@ -59,7 +59,7 @@ func TestManifestSummaryNamesTheReservedReloadRate(t *testing.T) {
 		<SegmentTemplate media="$Number$.m4s" duration="2"/><Representation bandwidth="300000"/></AdaptationSet></Period></MPD>`)}}
 	stream, err := manifest.Read(root, "in.mpd")
 	require.NoError(t, err)
-	for reloadKbps, expected := range map[int]string{0: "without the module reserves 256", 50: "pays for 50"} {
+	for reloadKbps, expected := range map[int]string{0: "only the meters show that", 50: "pays for 50"} {
 		publisher := &manifest.Publisher{Channel: &topology.Channel{}, Steering: manifest.Steering{HasUngatedPathway: true}}
 		publisher.Channel.Ladder, publisher.Channel.Encoding.ReloadKbps = []uint32{300}, reloadKbps
 		var output strings.Builder
