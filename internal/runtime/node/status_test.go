@@ -79,20 +79,26 @@ func TestCommitmentsAreNotCurrentBeforeANewLeadersFirstRound(t *testing.T) {
 	t.Parallel()
 	tr := startTrial(t, smallWorld, engine.Options{})
 	ledgers := tr.Cluster.ListProcesses(config.RoleLedger)
-	leader := tr.observeLedger(ledgers[0]).Budget.Leader
-	index := slices.IndexFunc(ledgers, func(p *cluster.Process) bool { return string(p.ID) == leader })
-	ledgers[index].Kill()
-	var budget status.Budget
-	for range 60 {
-		tr.runFor(clock.Second / 10)
-		for _, ledger := range slices.Concat(ledgers[:index], ledgers[index+1:]) {
-			if budget = tr.observeLedger(ledger).Budget; budget.Coverage.IsCurrent() && budget.CommittedDollars < budget.SpentDollars {
-				t.Fatalf("committed_dollars is below spent_dollars in %+v", budget)
+	// Each kill has another phase relative to the statuses.
+	for range 5 {
+		tr.runFor(clock.Second / 5)
+		leader := tr.observeLedger(ledgers[0]).Budget.Leader
+		index := slices.IndexFunc(ledgers, func(p *cluster.Process) bool { return string(p.ID) == leader })
+		restart := ledgers[index].Kill()
+		var budget status.Budget
+		for range 6 {
+			tr.runFor(clock.Second)
+			for _, ledger := range slices.Concat(ledgers[:index], ledgers[index+1:]) {
+				if budget = tr.monitor.Observe(ledger.GetNode().GetStatusSnapshot()).Budget; budget.Coverage.IsCurrent() && budget.CommittedDollars < budget.SpentDollars {
+					t.Fatalf("committed_dollars is below spent_dollars in %+v", budget)
+				}
 			}
 		}
-	}
-	if !budget.Coverage.IsCurrent() || budget.Leader == leader {
-		t.Errorf("6 s after the kill of %s, the budget is %+v, expected a current one from another leader", leader, budget)
+		if !budget.Coverage.IsCurrent() || budget.Leader == leader {
+			t.Fatalf("6 s after the kill of %s, the budget is %+v, expected a current one from another leader", leader, budget)
+		}
+		restart()
+		tr.runFor(3 * clock.Second)
 	}
 }
 
