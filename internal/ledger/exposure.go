@@ -50,8 +50,10 @@ func (l *Ledger) CheckAudienceRise(now clock.Millis, next *settings.Settings) er
 	}
 	priceFactor, floorFactor := weighRise(&rise, s.reported)
 	gatedRate := a.floorRate.Scale(getGatedShare(s.reported))
-	isRise := exposedRate+a.floorRate.Scale(rise.Floor-1)+gatedRate.Scale(rise.AddedFallback-1)+a.manifestRate.Scale(rise.Manifest-1) > 0
-	addedRate := a.floorRate.Scale(floorFactor-priceFactor) + (a.manifestRate.Scale(rise.Manifest-1) + exposedRate).Scale(priceFactor)
+	// A player that only its manifest limits moves to an added standard PoP without a seat.
+	manifestRise := a.manifestRate.Scale(rise.Manifest*rise.AddedFallback - 1)
+	isRise := exposedRate+a.floorRate.Scale(rise.Floor-1)+gatedRate.Scale(rise.AddedFallback-1)+manifestRise > 0
+	addedRate := a.floorRate.Scale(floorFactor-priceFactor) + (manifestRise + exposedRate).Scale(priceFactor)
 	windows := next.Topology.Windows
 	for window := windows.WindowAt(now); isRise && window <= windows.WindowAt(now)+1; window++ {
 		limit, _ := next.GetCap(window)
