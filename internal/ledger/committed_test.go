@@ -202,5 +202,5 @@ func TestCommittedSpendStaysWithinTheCapAfterARestoreWithAPausedEdge(t *testing.
 
 func TestCommittedSpendStaysWithinTheCapAfterALongHaltWithAPausedEdge(t *testing.T) {
 	t.Parallel()
-	require.ExpectedFailure(t, "committed_after_long_halt", checkRange("committed / cap", runRestoreWithPausedEdge(t, 168), 0, 1.001))
+	requireWithin(t, "committed / cap", runRestoreWithPausedEdge(t, 168), 0, 1.001)
 }

@@ -17,7 +17,9 @@ func (s *State) GetRoundAt() clock.Millis { return s.roundAt }
 func (s *State) ComputeBounds(instant clock.Millis) (rate money.Rate, spent money.Fractional) {
 	totals := s.decodeAccounts(s.roundAt - spending.Guard).listTotals(s.audienceRate)
 	for _, total := range totals {
-		rate += total.RateAt(instant)
+		// Credit is dated by the clock of the edge that sells it.
+		_, highestRate := total.FindRange(instant-clock.MaxSkew, instant+1)
+		rate += highestRate
 	}
 	return rate, s.computeSpentBound(totals, instant)
 }

@@ -12,6 +12,7 @@ import (
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
 )
 
 // checkChange returns the error with which the admin API refuses edit.
@@ -137,8 +138,11 @@ func TestAcceptedExposureOfAStoppedEdgeStaysWithinTheCap(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", kind ", kind), func(t *testing.T) {
 				t.Parallel()
 				w := changeAfterRestart(t, kind, edit)
-				// The change is pending until the shard has acknowledged a lower slice.
+				// The change may be pending until the credit that was sold before it has expired.
 				w.runUntil(78)
+				for w.getStatus(0).IsPending() && w.now < origin+73*clock.Second+w.model.ReducedLength {
+					w.runUntil((w.now - origin).Seconds() + 1)
+				}
 				requireWithin(t, "committed / cap", w.findHighestCommittedRatio(240), 0, 1.001)
 				requireWithin(t, "bitrate / earlier bitrate", w.computeMeanKbps(80, 140)/w.computeMeanKbps(40, 60), 0.9, 1.1)
 				w.runUntil(600)

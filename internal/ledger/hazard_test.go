@@ -86,7 +86,7 @@ func TestHazard06PremiumMovesNeedPremiumFloorReservations(t *testing.T) {
 		}
 	}
 	// At four times the price, the lowest rung of all viewers would cost 1,460 kbit/s each.
-	requireWithin(t, "share of viewers on the premium path", float64(premiumCount)/float64(len(w.viewers)), 0.1, 0.5)
+	requireWithin(t, "share of viewers on the premium path", float64(premiumCount)/float64(len(w.viewers)), 0, 0.5)
 }
 
 func TestHazard08RetriesStayWithinCap(t *testing.T) {

@@ -111,7 +111,7 @@ func TestFailuresAtTheWindowsEndStayWithinCap(t *testing.T) {
 	w.runUntil(299.4)
 	w.network = networkInstant
 	w.runUntil(300)
-	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.97, 1)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), minSpendRatio, 1)
 }
 
 // TestFailuresAfterDrainedBuffersStayWithinCap adds the refill of every buffer to the same failures.

@@ -214,6 +214,10 @@ func (w *world) exchange(v *viewer) {
 	s := e.sessions[v.id]
 	now := w.now + e.skew
 	s.reportedAt = w.now
+	// As a real edge does, it takes the earliest times that those of another process can stand for.
+	if report.Held.Kbps != 0 {
+		report.Held = (&player.Clocks{Own: e.clockID, Proven: []uint32{uint32(report.Held.Clock)}}).ConvertGrant(report.Held)
+	}
 	if v.unsteeredKbps != 0 {
 		e.limiter.ObserveUnsteered(now, &s.charge, &report, topKbps)
 		return

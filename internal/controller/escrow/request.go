@@ -25,7 +25,7 @@ func (s *Seller) RequestSlice(now clock.Millis, model *spending.CostModel) {
 		Audience: &message.Audience{}, StartedAtMs: int64(s.processStartedAt),
 	}
 	// An edge that has stopped asking may still use its pool, and its players their grants.
-	s.buyers = slices.DeleteFunc(s.buyers, func(b *buyer) bool { return b.getAge(now) > max(model.ReducedLength, spending.PoolLength) })
+	s.buyers = slices.DeleteFunc(s.buyers, func(b *buyer) bool { return b.getAge(now) > model.ReducedLength && b.areSeatsSettled })
 	needed := s.allocated
 	for _, b := range s.buyers {
 		audience := b.request.Audience
@@ -40,6 +40,10 @@ func (s *Seller) RequestSlice(now clock.Millis, model *spending.CostModel) {
 		if b.getAge(now) <= spending.PoolLength {
 			request.UnreportedRate += b.request.PoolRate
 			request.UnreportedSeatRate += audience.SeatRate + int64(b.soldSeatRate)
+		} else if !b.areSeatsSettled {
+			// Its seats have expired. If it is only cut off, joiners have taken them.
+			s.arrivals.OpenBatch().FloorRate += audience.SeatRate + int64(b.soldSeatRate)
+			b.areSeatsSettled = true
 		}
 	}
 	request.Needed = needed.Coarsen(now).Encode()

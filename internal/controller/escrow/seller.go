@@ -48,6 +48,8 @@ type buyer struct {
 	edge       topology.NodeID
 	request    *message.CreditRequest
 	isAnswered bool
+	// areSeatsSettled means that the seats of request have been reported as arrivals.
+	areSeatsSettled bool
 	// credit is the last reply, or nil. unmet is what it lacked, and soldSeatRate the seats that it had.
 	credit       *message.Credit
 	unmet        spending.Schedule
@@ -78,6 +80,7 @@ func (s *Seller) RecordRequest(now clock.Millis, edge topology.NodeID, request *
 	if request.SentAtMs <= b.request.GetSentAtMs() {
 		return
 	}
+	b.areSeatsSettled = false
 	if request.Arrivals != nil && request.Arrivals.Sequence != b.request.GetArrivals().GetSequence() {
 		spending.AddArrivals(s.arrivals.OpenBatch(), request.Arrivals)
 	}
