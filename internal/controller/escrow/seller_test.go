@@ -52,7 +52,8 @@ func (f *fixture) offer(slice *message.Slice) {
 
 func (f *fixture) buildRequest(incarnation uint64, lacking spending.Schedule, neededSeatRate money.Rate) *message.CreditRequest {
 	return &message.CreditRequest{
-		Incarnation: incarnation, SentAtMs: int64(f.now), Lacking: lacking.Encode(), Audience: &message.Audience{EdgeCount: 1, NeededSeatRate: int64(neededSeatRate)},
+		Incarnation: incarnation, SentAtMs: int64(f.now), AcceptedRequestMs: int64(f.now - 1),
+		Lacking: lacking.Encode(), Audience: &message.Audience{EdgeCount: 1, NeededSeatRate: int64(neededSeatRate)},
 	}
 }
 
@@ -244,5 +245,35 @@ func TestSliceRequestDoesNotGrowWithTheEdges(t *testing.T) {
 	// Larger sums take longer varints.
 	if small, large := measureSize(10), measureSize(1000); large > small+20 {
 		t.Errorf("the request and the state have %d bytes with 10 edges, and %d with 1000", small, large)
+	}
+}
+
+func TestSuccessorReportsTheArrivalsThatTheLedgerHasNotAcknowledged(t *testing.T) {
+	f := newFixture()
+	for range 3 {
+		request := f.buildRequest(1, spending.NoSpend, 0)
+		request.Arrivals = &message.ArrivalSums{Sequence: int64(f.now), ManifestRate: 100}
+		f.RecordRequest(f.now, "edge-1", request)
+		f.sell()
+		f.requestSlice()
+	}
+	f.electLeader()
+	f.now += 2 * clock.Second
+	if rate := f.requestSlice().Arrivals.GetManifestRate(); rate != 300 {
+		t.Errorf("the successor reports manifests of %d, expected 300", rate)
+	}
+}
+
+func TestSuccessorWithAnEarlierClockSellsNoSecondAgain(t *testing.T) {
+	f := newFixture()
+	f.request(2, spending.NewConstant(sliceRate).EndAt(f.now+clock.Minute), 0)
+	f.sell()
+	f.now += 2 * clock.Minute
+	f.request(3, spending.NoSpend, 0)
+	f.sell()
+	f.now -= 2 * clock.Minute
+	f.electLeader()
+	if rate, _ := f.buy(); rate > 1 {
+		t.Errorf("the successor sells a rate of %d, expected 0", rate)
 	}
 }
