@@ -113,6 +113,9 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 	shownRate := min(measured.unexplainedRate.Scale(unexplainedFloorFactor), max(0, heldRate+endedRate-unmeasuredRate-overheadRate))
 	keptRate := max(heldRate-a.playingRate, unmeasuredRate+shownRate)
 	a.floorRate = money.Rate(a.ActiveRate-a.Duplicate.Rate) + keptRate
+	if lengths.isWorstCase {
+		a.floorRate = money.Rate(a.ActiveRate) + max(keptRate, heldRate)
+	}
 }
 
 // findOverheadRate returns the part of unseenRate that no arrival with a manifest explains.
@@ -180,7 +183,11 @@ func (a *audience) countManifests(now clock.Millis, reported *message.Audience, 
 }
 
 // silentLengths are the times for which sessions can resume without a seat: a module, any other player, and one that has never reported.
-type silentLengths struct{ module, gated, joiner clock.Millis }
+type silentLengths struct {
+	module, gated, joiner clock.Millis
+	// isWorstCase means that no session is assumed to be counted twice.
+	isWorstCase bool
+}
 
 func findSilentLengths(state *State, now, idleLength clock.Millis) (lengths silentLengths) {
 	model := state.model
@@ -189,7 +196,8 @@ func findSilentLengths(state *State, now, idleLength clock.Millis) (lengths sile
 	lengths.gated, lengths.joiner = max(lengths.module, model.ReducedLength), max(minLength, model.GateCeilingLength)
 	if model.Topology.Deployment.Budget.ReservesWorstCase {
 		lengths.gated = max(lengths.gated, state.terms.findURLLifetime(now))
-		lengths.joiner = lengths.gated
+		lengths.module = max(lengths.module, maxMeterWait)
+		lengths.joiner, lengths.isWorstCase = max(lengths.gated, lengths.module), true
 	}
 	return lengths
 }
