@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 )
@@ -50,5 +49,5 @@ func TestLedgerLossAfterADipInDemandCostsAtMostOneRung(t *testing.T) {
 	t.Parallel()
 	const secondRungKbps = 3000
 	requireWithin(t, "lowest premium ceiling without a dip", runLedgerLossAfterDip(t, 0), topKbps, topKbps)
-	require.ExpectedFailure(t, "ledger_loss_after_demand_dip", checkRange("lowest premium ceiling", runLedgerLossAfterDip(t, 10), secondRungKbps, topKbps))
+	requireWithin(t, "lowest premium ceiling", runLedgerLossAfterDip(t, 10), secondRungKbps, topKbps)
 }

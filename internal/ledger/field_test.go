@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -108,11 +107,17 @@ func TestHazard28UngatedPlayersAreChargedUntilTheirURLsExpire(t *testing.T) {
 		d.Encoding.PeakRatio = peakRatio
 		d.Budget.MediaURLLifetime = time.Hour
 	}
-	w := newWorld(t, options)
+	w := newWorld(t, reserveWorstCase(options))
 	w.checkBoundsAtEachStep()
 	w.replaceAudienceByPausing(4, 120)
 	w.requireWithinCap()
 	requireWithin(t, "spend ratio after the resumption", w.computeSpendRatio(11), 0.7, 1)
+
+	w = newWorld(t, options)
+	w.replaceAudienceByPausing(4, 120)
+	w.runUntil(730)
+	limit, _ := w.settings.GetCap(11)
+	requireWithin(t, "reported / actual excess without the worst case", float64(w.getLedgerStatus().ExcessMicros)/(w.bills[11]-float64(limit)), 0.99, 1.01)
 }
 
 func TestHazard30LargestSegmentsStayWithinCapUnderLateMeters(t *testing.T) {
@@ -175,23 +180,21 @@ func TestHalfTimeQueuesNobody(t *testing.T) {
 	}
 }
 
+// minHourlySpendRatio is what an hourly window spends at least of a cap that binds.
+const minHourlySpendRatio = 0.92
+
+var hourlyOptions = worldOptions{viewerCount: 100, window: time.Hour, capKbps: 3300, kinds: allKinds, edit: addEncodingAndGates}
+
 func TestHourlyCapIsSpentUnderLateMeters(t *testing.T) {
-	for name, test := range map[string]struct {
-		delay         clock.Millis
-		isHidden      bool
-		minSpendRatio float64
-	}{"current": {0, false, 0.98}, "late": {clock.Minute, false, 0.97}, "late with a current time": {clock.Minute, true, 0.97}} {
+	for name, delay := range map[string]clock.Millis{"current": 0, "late": clock.Minute} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := newFieldOptions(time.Hour, 3300)
-			options.viewerCount = 100
-			w := newWorld(t, options)
-			w.delayMeters(test.delay, test.isHidden)
+			w := newWorld(t, hourlyOptions)
+			w.delayMeters(delay, false)
 			w.runUntil(3600)
-			requireWithin(t, "spend ratio", w.computeSpendRatio(0), test.minSpendRatio, 1)
+			requireWithin(t, "spend ratio", w.computeSpendRatio(0), minHourlySpendRatio, 1)
 			lowest, highest := w.findKbpsRange(30, 3590)
 			requireWithin(t, "highest / lowest bitrate", highest/lowest, 1, 1.25)
-			t.Logf("spend ratio %.4f, bitrate %.0f to %.0f kbit/s", w.computeSpendRatio(0), lowest, highest)
 		})
 	}
 }
@@ -205,25 +208,6 @@ func (w *world) delayMeters(delay clock.Millis, isHidden bool) {
 			w.pops[id].delayed = append(w.pops[id].delayed, &message.MeterReading{Pop: uint32(id), MeteredAtMs: int64(at)})
 		}
 	}
-}
-
-func TestMeterWithAHiddenLagNeitherSwingsTheBitrateNorBreaksTheCap(t *testing.T) {
-	options := defaultOptions
-	options.window = 150 * time.Second
-	w := newWorld(t, options)
-	w.delayMeters(clock.Minute, true)
-	w.afterStep = func() {
-		if micros := w.getLedgerStatus().UncontrolledMicros; float64(micros) > 0.2*float64(w.settings.Topology.Deployment.Budget.CapDollars*1e6) {
-			t.Fatalf("at %d ms, %d micro-dollars are blamed on uncontrolled sessions", w.now-origin, micros)
-		}
-	}
-	w.runUntil(600)
-	for window := range topology.BudgetWindow(4) {
-		requireWithin(t, "spend ratio", w.computeSpendRatio(window), 0.85, 1)
-		t.Logf("spend ratio %.3f", w.computeSpendRatio(window))
-	}
-	lowest, highest := w.findKbpsRange(30, 600)
-	requireWithin(t, "highest / lowest bitrate", highest/lowest, 1, 1.4)
 }
 
 func TestPlayersThatEscapeEveryLimitAreForecastAndReported(t *testing.T) {

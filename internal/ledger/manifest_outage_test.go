@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/protocol/player"
 )
 
@@ -23,5 +22,5 @@ func TestUngatedJoinersAreAdmittedWithoutTheLedger(t *testing.T) {
 		w.runUntil(seconds)
 	}
 	w.runUntil(105)
-	require.ExpectedFailure(t, "ungated_joiners_without_ledger", checkRange("playing viewers", float64(w.countPlaying()), 80, 80))
+	requireWithin(t, "playing viewers", float64(w.countPlaying()), 80, 80)
 }

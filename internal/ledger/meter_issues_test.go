@@ -122,7 +122,7 @@ func TestJoinersReplaceDepartedPlayersBehindAStoppedMeter(t *testing.T) {
 		return checkRange("playing viewers of the sixth audience", float64(w.countPlaying()), 100, 100)
 	}
 	require.NoError(t, replaceAudience(false))
-	require.ExpectedFailure(t, "stopped_meter_keeps_floors", replaceAudience(true))
+	require.NoError(t, replaceAudience(true))
 }
 
 func TestSilentPlayersOnAPopThatNeverHadAMeterKeepTheirFloors(t *testing.T) {

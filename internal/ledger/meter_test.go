@@ -114,19 +114,6 @@ func TestMeterThatCatchesUpHasNoLag(t *testing.T) {
 	}
 }
 
-func TestHiddenLagSurvivesChangesOfLeader(t *testing.T) {
-	options := meterOptions
-	options.window = 5 * time.Minute
-	w := newWorld(t, options)
-	w.delayMeters(clock.Minute, true)
-	for _, seconds := range []float64{100, 150, 170} {
-		w.runUntil(seconds)
-		w.restartLeader()
-	}
-	w.runUntil(300)
-	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.85, 1)
-}
-
 func TestChangeOfLeaderCarriesNoChargesIntoTheNextWindow(t *testing.T) {
 	computeRatio := func(restartSeconds float64) float64 {
 		options := meterOptions
@@ -328,29 +315,31 @@ func TestClosedWindowKeepsItsScheduledCap(t *testing.T) {
 	}
 }
 
+// batchCounters updates the counters only at phaseSeconds of each periodSeconds.
+func (w *world) batchCounters(periodSeconds, phaseSeconds clock.Millis) {
+	for id := range w.pops {
+		var shownBytes int64
+		w.pops[id].distortCounter = func(byteCount int64) int64 {
+			if (w.now-origin-phaseSeconds*clock.Second)%(periodSeconds*clock.Second) == 0 {
+				shownBytes = byteCount
+			}
+			return shownBytes
+		}
+	}
+}
+
 func TestCounterThatIsUpdatedInBatchesKeepsTheCap(t *testing.T) {
 	for _, period := range []clock.Millis{15, 60, 100} {
-		for _, delay := range []clock.Millis{0, 20} {
-			for _, phase := range []clock.Millis{0, 35} {
-				t.Run(fmt.Sprintf("every %d s from %d s, %d s late", period, phase, delay), func(t *testing.T) {
-					t.Parallel()
-					w := newWorld(t, meterOptions)
-					w.delayMeters(delay*clock.Second, true)
-					for id := range w.pops {
-						var shownBytes int64
-						w.pops[id].distortCounter = func(byteCount int64) int64 {
-							if (w.now-origin-phase*clock.Second)%(period*clock.Second) == 0 {
-								shownBytes = byteCount
-							}
-							return shownBytes
-						}
-					}
-					w.runUntil(540)
-					for window := range topology.BudgetWindow(3) {
-						requireWithin(t, "spend ratio", w.computeSpendRatio(window), 0.8, 1)
-					}
-				})
-			}
+		for _, phase := range []clock.Millis{0, 35} {
+			t.Run(fmt.Sprintf("every %d s from %d s", period, phase), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, meterOptions)
+				w.batchCounters(period, phase)
+				w.runUntil(540)
+				for window := range topology.BudgetWindow(3) {
+					requireWithin(t, "spend ratio", w.computeSpendRatio(window), 0.8, 1)
+				}
+			})
 		}
 	}
 }

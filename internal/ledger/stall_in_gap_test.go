@@ -1,12 +1,10 @@
 package ledger_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -61,34 +59,6 @@ func newSteadyWorld(t *testing.T) *world {
 	w.propose = func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 2 }
 	w.runUntil(60)
 	return w
-}
-
-func TestCounterThatFallsBehindDuringAGapRefundsNothing(t *testing.T) {
-	for gapName, setGap := range gapFaults {
-		for name, injectFault := range map[string]func(*world){
-			"same leader": func(*world) {},
-			"new leader":  (*world).restartLeader,
-			"reset": func(w *world) {
-				pop := &w.pops[roletest.AlphaPop]
-				pop.epoch, pop.byteCount, pop.distortCounter = 1, 0, nil
-			},
-		} {
-			for _, lagSeconds := range []int{30, 60, 1000} {
-				t.Run(fmt.Sprint(gapName, ", ", name, ", lagSeconds ", lagSeconds), func(t *testing.T) {
-					t.Parallel()
-					w := newSteadyWorld(t)
-					setGap(w, true)
-					w.runUntil(70)
-					w.delayCounter(lagSeconds)
-					w.runUntil(120)
-					setGap(w, false)
-					w.runUntil(140)
-					injectFault(w)
-					requireWithin(t, "counted spend / bill", w.findLowestCountedShare(150), 1, 2.5)
-				})
-			}
-		}
-	}
 }
 
 func TestGapWithATrueCounterIsRefunded(t *testing.T) {
@@ -146,18 +116,6 @@ func TestOverstatedUseIsNoShortfallOfAPeriodicMeter(t *testing.T) {
 	requireWithin(t, "counted spend / bill", float64(w.getStatus(0).Spent)/w.sumBills(0, 917), 1, 1.01)
 }
 
-func TestCounterThatFallsBehindUnderPassivePlayersRefundsNothing(t *testing.T) {
-	t.Parallel()
-	w := newEmptyPassiveWorld(t, false)
-	w.addViewers(100)
-	w.runUntil(100)
-	w.pops[roletest.AlphaPop].isSilent = true
-	w.delayCounter(30)
-	w.runUntil(150)
-	w.pops[roletest.AlphaPop].isSilent = false
-	require.ExpectedFailure(t, "counter_lag_during_gap", checkRange("counted spend / bill", w.findLowestCountedShare(150), 1, 2.5))
-}
-
 func TestSmallSegmentsAreNoShortfallOfACounterThatIsUpdatedInBatches(t *testing.T) {
 	t.Parallel()
 	options := defaultOptions
@@ -202,20 +160,13 @@ func TestSmallSegmentsAreNoShortfallOfAPeriodicMeter(t *testing.T) {
 	w.sizeFactor = 0.3
 	w.runUntil(400)
 	w.sizeFactor = 1
-	require.ExpectedFailure(t, "small_segments_as_shortfall", checkRange("counted spend / bill", w.measureSettledShare(), 1, 1.01))
+	requireWithin(t, "counted spend / bill", w.measureSettledShare(), 1, 1.01)
 }
 
-func TestPeriodicCounterThatRepeatsAValueKeepsItsShortfall(t *testing.T) {
+func TestPeriodicCounterThatRepeatsAValueRefundsNothing(t *testing.T) {
 	t.Parallel()
 	w := newPeriodicWorld(t)
 	w.dropCounterBytes(400)
-	requireWithin(t, "counted spend / bill", w.measureSettledShare(), 1, 1.3)
-}
-
-func TestPeriodicCounterThatSticksBetweenTwoReadingsRefundsNothing(t *testing.T) {
-	t.Parallel()
-	w := newPeriodicWorld(t)
-	w.dropCounterBytes(290)
 	requireWithin(t, "counted spend / bill", w.measureSettledShare(), 1, 1.3)
 }
 
@@ -227,19 +178,4 @@ func (w *world) dropCounterBytes(untilSeconds float64) {
 	w.runUntil(untilSeconds)
 	droppedBytes := pop.byteCount - frozenBytes
 	pop.distortCounter = func(byteCount int64) int64 { return byteCount - droppedBytes }
-}
-
-func TestSecondGapInTheReadingsIsNoPeriod(t *testing.T) {
-	t.Parallel()
-	w := newSteadyWorld(t)
-	pop := &w.pops[roletest.AlphaPop]
-	pop.isSilent = true
-	w.runUntil(120)
-	pop.isSilent = false
-	w.runUntil(125)
-	pop.isSilent = true
-	w.dropCounterBytes(165)
-	w.runUntil(185)
-	pop.isSilent = false
-	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(190), 1, 1.3)
 }

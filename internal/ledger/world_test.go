@@ -147,6 +147,8 @@ type world struct {
 	// afterStep and beforeSend may be nil.
 	afterStep  func()
 	beforeSend func(proto.Message)
+	// tickLedger is runLedger, unless a test measures that.
+	tickLedger func(*testLedger)
 	// propose returns the path and rung that the edge asks the limiter for.
 	propose func(v *viewer) (topology.PopID, int)
 }
@@ -173,7 +175,7 @@ func newWorld(t testing.TB, options worldOptions) *world {
 	for index := range w.pops {
 		w.pops[index].isSilent = options.arePopsSilent
 	}
-	w.propose = w.followTarget
+	w.propose, w.tickLedger = w.followTarget, w.runLedger
 	w.installSettings(settings.NewInitial(deployment))
 	w.startNodes()
 	w.runUntil(0)
@@ -417,8 +419,7 @@ func (w *world) tickNodes() {
 		if w.now%nodestatus.Interval == 0 {
 			l.core.ReconcileSettings(w.now, l.statuses)
 		}
-		l.core.Tick(w.now)
-		require.NoError(w.t, l.core.Flush(w.now))
+		w.tickLedger(l)
 	}
 	for _, s := range w.shards {
 		if s.seller != nil {
@@ -430,6 +431,11 @@ func (w *world) tickNodes() {
 			w.tickEdge(e)
 		}
 	}
+}
+
+func (w *world) runLedger(l *testLedger) {
+	l.core.Tick(w.now)
+	require.NoError(w.t, l.core.Flush(w.now))
 }
 
 func (w *world) tickEdge(e *testEdge) {
