@@ -29,10 +29,8 @@ const (
 //
 // It is soft state. Some rounds commit a summary, from which the next leader continues.
 type meter struct {
-	model *spending.CostModel
-	terms termsHistory
-	// lowestKbps is the lowest rung of any channel.
-	lowestKbps int64
+	model      *spending.CostModel
+	terms      termsHistory
 	checkpoint clock.Millis
 	pops       []popMeter
 	// unattributed is the credit on which no edge has reported. Any PoP may have served it.
@@ -160,10 +158,7 @@ func (m *meter) reconfigure(state *State) {
 	if m.model == state.model {
 		return
 	}
-	m.model, m.terms, m.lowestKbps = state.model, state.terms, math.MaxInt64
-	for index := range m.model.Topology.Channels {
-		m.lowestKbps = min(m.lowestKbps, int64(m.model.Topology.Channels[index].Ladder[0]))
-	}
+	m.model, m.terms = state.model, state.terms
 	m.pops = sliceutil.Extend(m.pops, len(m.model.Topology.Pops))
 }
 

@@ -30,6 +30,8 @@ const (
 	outageReserveShare = 0.025
 	// seatFactor is the ratio of all seats to those that the edges hold.
 	seatFactor = 1.6
+	// The reserve is fixed in the last fixedReserveLength of a window. A rise of the spend would otherwise release money for a larger one.
+	fixedReserveLength = 2 * clock.Minute
 	// throttledDemandFactor is the ratio of requested to paid ceilings above which the spend limiters set the spend.
 	throttledDemandFactor = 1.07
 	// readingGapFactor is how much longer a PoP is expected to send no reading, as a multiple of the time since its last.
@@ -146,13 +148,15 @@ func (l *leadership) computeUnspendable(model *spending.CostModel) money.Fractio
 	holdLength := checkpointDelay + minRenewalMargin + model.CeilingLength
 	viewerCount := max(1, l.getViewerCount())
 	rate := (creditRate + s.audienceRate + money.Rate(s.reported.SeatRate).Scale(seatFactor)).Scale(1 + min(maxFinalGrowth, max(0, l.measureGrowth())*holdLength.Seconds()/viewerCount))
-	outageReserve := max(0, rate-spendRate).FractionalCostOver(model.OutageLength)
-	outageReserve = min(outageReserve, budget.limit*outageReserveShare*money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, 10*clock.Minute))))
+	if budget.until-l.meter.checkpoint > fixedReserveLength || l.outageReserve == 0 {
+		maxReserve := budget.limit * outageReserveShare * money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, 10*clock.Minute)))
+		l.outageReserve = min(max(0, rate-spendRate).FractionalCostOver(model.OutageLength), maxReserve)
+	}
 	for _, liability := range s.unreachable {
 		rate += liability.RateAt(budget.until - 1)
 	}
 	margin := float64(pacingMargin) + float64(singleViewerMargin)/math.Sqrt(viewerCount) + (model.PeakFactor-1)*float64(peakLength)
-	return l.computeTokens(rate) + max(0, rate-spendRate).FractionalCostOver(holdLength) + max(spendRate.FractionalCostOver(clock.Millis(margin)), outageReserve)
+	return l.computeTokens(rate) + max(0, rate-spendRate).FractionalCostOver(holdLength) + max(spendRate.FractionalCostOver(clock.Millis(margin)), l.outageReserve)
 }
 
 // computePaceShare returns BudgetTerms.PaceShare. Without it, viewers that have no shard which follows the price would spend the window's

@@ -110,8 +110,8 @@ func (m *meter) applyIncrement(id topology.PopID, from clock.Millis, next *messa
 	previous := pop.getLastReading()
 	until := clock.Millis(next.MeteredAtMs)
 	cost := computeCost(m.terms.findHighestPrice(id, from, until), previous.CumulativeBytes, next.CumulativeBytes)
-	m.measureOffset(id, from, until, cost)
 	m.recordShortfall(id, from, until, cost)
+	m.measureOffset(id, from, until, cost)
 	if isLongStraddle {
 		// The bytes that no charge explains may be those of the later window.
 		unexplained := cost - pop.charges.sumOverlapping(from-m.getLookback(), m.getWindowStart()).RoundUp()

@@ -42,6 +42,8 @@ type leadership struct {
 	// settlement and terms belong to the last round.
 	settlement settlement
 	terms      *message.BudgetTerms
+	// outageReserve is the money that the pacing withholds for an outage of the ledger.
+	outageReserve money.Fractional
 	// channelMicros sums the ChannelUsage messages since the last round.
 	channelMicros []int64
 	// recentRounds has one element for each round of the last spending.GrowthPeriod.

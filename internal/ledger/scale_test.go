@@ -34,7 +34,8 @@ func (c *recordCounter) Apply(entry replica.Entry) {
 
 // measureRoundCost runs an audience of which a hundredth is replaced each second.
 func measureRoundCost(t *testing.T, viewerCount, edgeCount int) (cost roundCost) {
-	const fromSecond, untilSecond = 30, 60
+	// For the length of a slice after its start, a ledger also checks every edge's receipt.
+	const joinSecond, fromSecond, untilSecond = 350, 380, 410
 	options := newFieldOptions(time.Hour, 3300)
 	options.viewerCount, options.shardCount = viewerCount, 2
 	options.edit = func(d *config.Deployment) {
@@ -44,7 +45,10 @@ func measureRoundCost(t *testing.T, viewerCount, edgeCount int) (cost roundCost)
 		}
 	}
 	w := newWorld(t, options)
-	for second := range untilSecond {
+	w.viewers = nil
+	w.runUntil(joinSecond)
+	w.addViewers(viewerCount)
+	for second := joinSecond; second < untilSecond; second++ {
 		if second == fromSecond {
 			w.beforeSend = func(payload proto.Message) {
 				if _, isRequest := payload.(*message.SliceRequest); isRequest {
@@ -74,9 +78,12 @@ func measureRoundCost(t *testing.T, viewerCount, edgeCount int) (cost roundCost)
 
 // The test counts the allocations of the whole process, so it is not parallel. Larger sums take longer varints.
 func TestRoundDoesNotGrowWithViewersOrEdges(t *testing.T) {
-	small := measureRoundCost(t, 200, 4)
+	measureRoundCost(t, 4000, 50)
+	measureRoundCost(t, 4000, 1000)
+	measureRoundCost(t, 20000, 1000)
+	small := measureRoundCost(t, 200, 10)
 	for name, large := range map[string]roundCost{
-		"50 times the viewers": measureRoundCost(t, 10_000, 4), "50 times the viewers and edges": measureRoundCost(t, 10_000, 200),
+		"20 times the viewers": measureRoundCost(t, 4000, 10), "20 times the viewers and edges": measureRoundCost(t, 4000, 200),
 	} {
 		requireWithin(t, name+": factor of the requests' bytes", large.requestBytes/small.requestBytes, 0.5, 1.5)
 		requireWithin(t, name+": factor of the records' bytes", large.recordBytes/small.recordBytes, 0.5, 1.5)

@@ -86,7 +86,7 @@ func (m *meter) addCharges(from, until clock.Millis) {
 		// The use beyond the grants is overhead, which the offsets measure.
 		usedRate, chargedRate := min(pop.usage.soldRate, m.getUsedRate(topology.PopID(id))), m.getChargedRate(topology.PopID(id))
 		// A remainder below every rendition is no session.
-		if until > from && chargedRate >= m.model.Topology.Pops[id].Price.RateAt(m.lowestKbps)/2 {
+		if until > from && chargedRate >= m.model.Topology.Pops[id].Price.RateAt(int64(m.model.Topology.LowestKbps))/2 {
 			pop.charges = pop.charges.add(estimate{
 				from: from, until: until, cost: chargedRate.FractionalCostOver(until - from), used: usedRate.FractionalCostOver(until - from),
 				modeled: money.Rate(pop.usage.modeledRate).FractionalCostOver(until - from),
@@ -156,7 +156,7 @@ func (m *meter) sumUsage() (total usage) {
 func (m *meter) listUnmeteredPops() (pops []uint32) {
 	for id := range m.pops {
 		pop := &m.pops[id]
-		if pop.usage.getUnseenRate() >= m.model.Topology.Pops[id].Price.RateAt(m.lowestKbps) && (pop.getReadAt() == 0 || pop.hasStopped(m.checkpoint)) {
+		if pop.usage.getUnseenRate() >= m.model.Topology.Pops[id].Price.RateAt(int64(m.model.Topology.LowestKbps)) && (pop.getReadAt() == 0 || pop.hasStopped(m.checkpoint)) {
 			pops = append(pops, uint32(id))
 		}
 	}

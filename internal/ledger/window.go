@@ -1,10 +1,15 @@
 package ledger
 
 import (
+	"cmp"
+	"slices"
+
+	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/ledger/pacing"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
 )
 
 // WindowStatus is the money of the current or a later budget window at the last round.
@@ -42,7 +47,12 @@ func (l *Ledger) GetWindowStatus(window topology.BudgetWindow) (status WindowSta
 	if window == s.budgets[0].window {
 		budget = windowBudget{from: l.leadership.meter.checkpoint, until: budget.until, spent: s.spent, backlogLength: getBacklogLength(l.state.model)}
 	}
-	status.LowestCap = min(budget.computeCommitted(s.irrevocable).RoundUp(), status.Committed)
+	// Only the present audience can use the credit that has been sold, at most for the top rung on the costliest PoP.
+	t := l.state.model.Topology
+	highestPrice := slices.MaxFunc(t.Pops, func(a, b topology.Pop) int { return cmp.Compare(a.Price, b.Price) }).Price
+	topFactor := l.state.model.PeakFactor * numeric.DivideOrZero(highestPrice.RateAt(int64(t.TopKbps)), t.LowestPrice.RateAt(int64(t.LowestKbps)))
+	usable := []spending.Schedule{spending.NewConstant(s.audienceRate.Scale(topFactor))}
+	status.LowestCap = min(budget.computeCommitted(s.irrevocable).RoundUp(), budget.computeCommitted(usable).RoundUp(), status.Committed)
 	return status, true
 }
 

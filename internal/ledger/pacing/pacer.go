@@ -157,6 +157,10 @@ func (p *Pacer) approachTarget(input Input, spendKbps float64) float64 {
 	if last == 0 {
 		return clearing
 	}
+	if input.MinRate > p.status.TargetRate {
+		// The spend that no target can lower leaves no money.
+		return min(last, clearing)
+	}
 	// While the sessions of a dead edge move to its peers, the measured spend first lacks them and then counts some twice.
 	if input.IsMeterFilling || p.declinedAt >= input.MeasuredFrom {
 		return last
