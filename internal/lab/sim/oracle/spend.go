@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -14,25 +12,33 @@ import (
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// maxReadingDelay is the longest delay at which no later reading can overtake one.
-const maxReadingDelay = 150
+const (
+	// maxReadingDelay is the longest delay at which no later reading can overtake one.
+	maxReadingDelay = 150
+	// countingTime covers a session's next report, its edge's count of the sessions, and the way to a round.
+	countingTime = 5 * clock.Second
+)
 
 // spendWatcher compares the independent bill with the cap, with the ledger's bound in each round, and with the reported spend.
 type spendWatcher struct {
 	*Oracle
 	bill *bill
-	// bounds has the ledger's bound in each round that reached an edge.
-	bounds      []spendBound
-	lastVersion int64
+	// bounds has the ledger's bound in each round that it has sent.
+	bounds []spendBound
 	// readings is indexed by PoP.
 	readings []readingLog
 	// leader is the process that led, and built rounds, at the last whole second. It is nil if none did.
-	leader *cluster.Process
-	term   uint64
+	leader       *cluster.Process
+	term         uint64
+	checksStatus bool
+	// haltedAt is when the ledger was last halted. mayExceedCap holds from a cause of an excess until no window has one.
+	haltedAt     clock.Millis
+	mayExceedCap bool
 }
 
 // spendBound is the ledger's claim about the seconds [fromSecond, untilSecond).
@@ -67,7 +73,8 @@ func (w *spendWatcher) observeLeader() {
 	c.Schedule(c.Now()+clock.Second, w.observeLeader)
 	now := w.topology.Windows.Origin + c.Now()
 	status := &message.NodeStatus{}
-	if leader := w.findLeader(); leader != nil && leader.GetHistory().GetCurrent() != nil {
+	leader := w.findLeader()
+	if leader != nil && leader.GetHistory().GetCurrent() != nil {
 		w.bill.observeSettings(c.Now(), leader)
 		leader.FillStatus(now, status)
 	}
@@ -76,6 +83,9 @@ func (w *spendWatcher) observeLeader() {
 	w.term = status.Ledger.GetTerm()
 	w.leader = c.FindLeader(config.RoleLedger, 0)
 	if isSteady {
+		if w.checksStatus {
+			w.checkStatus(leader, status.Ledger)
+		}
 		// The errors of a rise and of a later cut could cancel by the end of the run.
 		if w.bill.hasChanges() && c.Now()%(3*clock.Second) == 0 {
 			w.checkRecordedSpend()
@@ -85,7 +95,10 @@ func (w *spendWatcher) observeLeader() {
 	w.leader = nil
 	lostFrom := c.Now() - meterCommitLength
 	if status.Ledger.GetHaltReason() != "" {
-		lostFrom = math.MinInt64
+		lostFrom, w.haltedAt = math.MinInt64, c.Now()
+		if b := w.budget; b.receipt != nil && !slices.Contains(b.lostReceipts, b.receipt) {
+			b.lostReceipts = append(b.lostReceipts, b.receipt)
+		}
 	}
 	for pop := range w.readings {
 		w.readings[pop].dropSince(lostFrom)
@@ -93,8 +106,7 @@ func (w *spendWatcher) observeLeader() {
 }
 
 func (w *spendWatcher) observeMessage(m *cluster.Message) {
-	switch payload := m.Payload.(type) {
-	case *message.MeterReadings:
+	if payload, isReadings := m.Payload.(*message.MeterReadings); isReadings {
 		for _, reading := range payload.Readings {
 			log := &w.readings[reading.Pop]
 			log.sent = append(log.sent, reading)
@@ -107,18 +119,56 @@ func (w *spendWatcher) observeMessage(m *cluster.Message) {
 				log.delivered = append(log.delivered, deliveredReading{second, m.DeliverAt})
 			}
 		}
-	case *message.SliceReply:
-		var receipt message.Receipt
-		if payload.Terms.GetRoundAtMs() == w.lastVersion || proto.Unmarshal(payload.Terms.GetReceipt(), &receipt) != nil {
-			return
-		}
-		w.lastVersion = payload.Terms.GetRoundAtMs()
-		length := w.topology.Windows.Length
-		// A wrong clock shifts the ledger's windows, so only the seconds that both clocks have in the window count.
-		until := clock.Millis(receipt.RoundAtMs) - w.topology.Windows.Origin - spending.Guard
-		if start := until - until%length; until > 0 {
-			w.bounds = append(w.bounds, spendBound{int(start/clock.Second) + 1, int(min(until, m.SentAt) / clock.Second), receipt.SpentBoundMicros})
-		}
+	}
+}
+
+// recordBound follows the first reply of a round, at the true time sentAt.
+func (w *spendWatcher) recordBound(sentAt clock.Millis, receipt *message.Receipt) {
+	length := w.topology.Windows.Length
+	// A wrong clock shifts the ledger's windows, so only the seconds that both clocks have in the window count.
+	until := clock.Millis(receipt.RoundAtMs) - w.topology.Windows.Origin - spending.Guard
+	if start := until - until%length; until > 0 {
+		w.bounds = append(w.bounds, spendBound{int(start/clock.Second) + 1, int(min(until, sentAt) / clock.Second), receipt.SpentBoundMicros})
+	}
+}
+
+// ExpectStatusWithinCap checks the committed spend that steer status shows, which is an upper bound of the one that the oracle always
+// checks. It may rise above the cap only with a change of the settings, a restore, spend that no grant limits, or sessions that play
+// without a floor.
+func (o *Oracle) ExpectStatusWithinCap() { o.spend.checksStatus = true }
+
+func (w *spendWatcher) checkStatus(leader *ledger.Ledger, status *message.LedgerStatus) {
+	now := w.simulation.Cluster.Now()
+	// Each round rounds its bound of the spend up to a whole micro-dollar.
+	roundCount := 1 + money.Micros(now%w.topology.Windows.Length/clock.Second)
+	current, _ := leader.GetWindowStatus(topology.BudgetWindow(status.Window))
+	next, _ := leader.GetWindowStatus(topology.BudgetWindow(status.Window + 1))
+	changedAt := clock.Millis(w.bill.getNewest().latest) * clock.Second
+	switch {
+	case w.budget.receipt.GetManifestRate() > 0 || now <= max(w.budget.unadmittedAt, w.haltedAt, changedAt)+countingTime:
+		w.mayExceedCap = true
+	case current.Committed <= current.Cap+roundCount:
+		w.mayExceedCap = w.mayExceedCap && next.Committed > next.Cap
+	case !w.mayExceedCap:
+		w.result.AddViolation(checker.Budget, "at %d ms, the ledger's status has %d micro-dollars committed, and the cap is %d", now, current.Committed, current.Cap)
+	}
+}
+
+// checkPendingCap checks that steer status shows a lowered cap as pending while committed, the oracle's figure for window, exceeds it.
+func (w *spendWatcher) checkPendingCap(window topology.BudgetWindow, committed float64) {
+	leader, newest := w.findLeader(), w.bill.getNewest()
+	start := int((w.topology.Windows.StartOf(window) - w.topology.Windows.Origin) / clock.Second)
+	if leader == nil || !w.bill.hasChanges() || !newest.isCommitmentKnown || newest.earliest < start {
+		return
+	}
+	limit, _ := newest.GetCap(window)
+	replacedLimit, _ := w.bill.periods[len(w.bill.periods)-2].GetCap(window)
+	var status message.NodeStatus
+	leader.FillStatus(w.topology.Windows.Origin+w.simulation.Cluster.Now(), &status)
+	isCurrent := status.Ledger.CommittedMicros > 0 && leader.GetHistory().GetCurrent().Version == newest.Version
+	if isCurrent && limit < replacedLimit && committed > float64(limit) && !status.Ledger.IsCapPending {
+		w.result.AddViolation(checker.Budget, "at %d ms, %.0f micro-dollars are committed, and the lowered cap of %d is not pending",
+			w.simulation.Cluster.Now(), committed, limit)
 	}
 }
 
@@ -137,7 +187,7 @@ func (w *spendWatcher) checkBounds() {
 func (w *spendWatcher) checkCaps() {
 	length := int(w.topology.Windows.Length / clock.Second)
 	for window := range len(w.bill.initialMicros)/length + 1 {
-		limit := w.bill.findLimit(topology.BudgetWindow(window))
+		limit, _ := w.bill.findLimit(topology.BudgetWindow(window))
 		if lowest := w.bill.sumLowest(window*length, (window+1)*length); lowest > float64(limit) && w.bill.hasChanges() {
 			w.result.AddViolation(checker.Budget, "window %d has billed %.0f micro-dollars, and its limit is %d", window, lowest, limit)
 		}
