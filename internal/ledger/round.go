@@ -69,7 +69,7 @@ func (d *shardDemand) findRecentRequest(now clock.Millis) *message.SliceRequest 
 }
 
 func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
-	estimate := &message.AudienceEstimate{Duplicate: &message.SilentFloors{}, ManifestPeak: &message.RecentPeak{}, ViewerPeak: &message.RecentPeak{}}
+	estimate := &message.AudienceEstimate{Duplicate: &message.SilentFloors{}, ManifestPeak: &message.RecentPeak{}, ViewerPeak: &message.RecentPeak{}, IdlePeak: &message.RecentPeak{}}
 	proto.Merge(estimate, state.meter.GetAudience())
 	return &leadership{
 		term: term, meter: newMeter(state), audience: audience{AudienceEstimate: estimate, overheadRate: state.audienceRate}, pacer: pacing.NewPacer(state.targetKbps), startedAt: now,
@@ -187,7 +187,9 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 	}
 	s.usage = m.sumUsage()
 	l.recordSample(now, reported)
-	a.countFloors(now, reported, l.arrivals, findSilentLengths(state, now, clock.Millis(l.terms.IdleLengthMs)), &s.usage)
+	// A session that is found silent got its last grant under earlier terms.
+	idleLength := clock.Millis(updatePeak(a.IdlePeak, now, spending.MaxRequestAge+2*state.model.ReportInterval, l.terms.IdleLengthMs))
+	a.countFloors(now, reported, l.arrivals, findSilentLengths(state, now, idleLength), &s.usage)
 	a.countManifests(now, reported, s.usage.unseenRate, l.sumRecentManifests())
 	s.audienceRate = a.floorRate + a.manifestRate
 	l.arrivals = &message.ArrivalSums{}

@@ -37,7 +37,7 @@ func measureRoundCost(t *testing.T, viewerCount, edgeCount int) (cost roundCost)
 	// For the length of a slice after its start, a ledger also checks every edge's receipt.
 	const joinSecond, fromSecond, untilSecond = 350, 380, 410
 	options := newFieldOptions(time.Hour, 3300)
-	options.viewerCount, options.shardCount = viewerCount, 2
+	options.viewerCount = viewerCount
 	options.edit = func(d *config.Deployment) {
 		addEncodingAndGates(d)
 		for index := 2; index < edgeCount; index++ {
@@ -78,15 +78,12 @@ func measureRoundCost(t *testing.T, viewerCount, edgeCount int) (cost roundCost)
 
 // The test counts the allocations of the whole process, so it is not parallel. Larger sums take longer varints.
 func TestRoundDoesNotGrowWithViewersOrEdges(t *testing.T) {
-	measureRoundCost(t, 4000, 50)
-	measureRoundCost(t, 4000, 1000)
-	measureRoundCost(t, 20000, 1000)
 	small := measureRoundCost(t, 200, 10)
 	for name, large := range map[string]roundCost{
 		"20 times the viewers": measureRoundCost(t, 4000, 10), "20 times the viewers and edges": measureRoundCost(t, 4000, 200),
 	} {
-		requireWithin(t, name+": factor of the requests' bytes", large.requestBytes/small.requestBytes, 0.5, 1.5)
-		requireWithin(t, name+": factor of the records' bytes", large.recordBytes/small.recordBytes, 0.5, 1.5)
-		requireWithin(t, name+": factor of the allocations", large.allocationCount/small.allocationCount, 0.5, 1.5)
+		requireWithin(t, name+": factor of the requests' bytes", large.requestBytes/small.requestBytes, 0.5, 1.2)
+		requireWithin(t, name+": factor of the records' bytes", large.recordBytes/small.recordBytes, 0.5, 1.2)
+		requireWithin(t, name+": factor of the allocations", large.allocationCount/small.allocationCount, 0.5, 1.2)
 	}
 }

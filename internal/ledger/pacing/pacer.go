@@ -159,7 +159,7 @@ func (p *Pacer) approachTarget(input Input, spendKbps float64) float64 {
 	}
 	if input.MinRate > p.status.TargetRate {
 		// The spend that no target can lower leaves no money.
-		return min(last, clearing)
+		return p.demand.findTarget(0)
 	}
 	// While the sessions of a dead edge move to its peers, the measured spend first lacks them and then counts some twice.
 	if input.IsRateUnknown || p.declinedAt >= input.MeasuredFrom {

@@ -989,7 +989,9 @@ type AudienceEstimate struct {
 	// The rates, and those of the PoPs' meters, are at the costs of settings_version.
 	SettingsVersion uint64 `protobuf:"varint,20,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// joiners is silent for the arrivals that have not reported yet.
-	Joiners       []*SilentFloors `protobuf:"bytes,11,rep,name=joiners,proto3" json:"joiners,omitempty"`
+	Joiners []*SilentFloors `protobuf:"bytes,11,rep,name=joiners,proto3" json:"joiners,omitempty"`
+	// idle_peak is that of BudgetTerms.idle_length_ms.
+	IdlePeak      *RecentPeak `protobuf:"bytes,12,opt,name=idle_peak,json=idlePeak,proto3" json:"idle_peak,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1106,13 @@ func (x *AudienceEstimate) GetSettingsVersion() uint64 {
 func (x *AudienceEstimate) GetJoiners() []*SilentFloors {
 	if x != nil {
 		return x.Joiners
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetIdlePeak() *RecentPeak {
+	if x != nil {
+		return x.IdlePeak
 	}
 	return nil
 }
@@ -1873,7 +1882,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aSilence\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12-\n" +
-	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\x98\x04\n" +
+	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\xc8\x04\n" +
 	"\x10AudienceEstimate\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12!\n" +
@@ -1889,7 +1898,8 @@ const file_ledger_proto_rawDesc = "" +
 	" \x01(\v2\x11.steer.RecentPeakR\n" +
 	"viewerPeak\x12)\n" +
 	"\x10settings_version\x18\x14 \x01(\x04R\x0fsettingsVersion\x12-\n" +
-	"\ajoiners\x18\v \x03(\v2\x13.steer.SilentFloorsR\ajoiners\"=\n" +
+	"\ajoiners\x18\v \x03(\v2\x13.steer.SilentFloorsR\ajoiners\x12.\n" +
+	"\tidle_peak\x18\f \x01(\v2\x11.steer.RecentPeakR\bidlePeak\"=\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"[\n" +
@@ -2018,19 +2028,20 @@ var file_ledger_proto_depIdxs = []int32{
 	12, // 25: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
 	12, // 26: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
 	11, // 27: steer.AudienceEstimate.joiners:type_name -> steer.SilentFloors
-	15, // 28: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	23, // 29: steer.Account.slice:type_name -> steer.Slice
-	21, // 30: steer.Account.liability:type_name -> steer.Schedule
-	24, // 31: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 32: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 33: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	16, // 34: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	17, // 35: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	12, // 28: steer.AudienceEstimate.idle_peak:type_name -> steer.RecentPeak
+	15, // 29: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	23, // 30: steer.Account.slice:type_name -> steer.Slice
+	21, // 31: steer.Account.liability:type_name -> steer.Schedule
+	24, // 32: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 33: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 34: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	16, // 35: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	17, // 36: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
