@@ -6,6 +6,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -64,4 +65,19 @@ func (e *Edge) ListGroupUpdates(known []uint64) (updates []*message.GroupUpdate)
 		}
 	}
 	return updates
+}
+
+// applyGroupCeiling sets the GroupKbps of report to its rung on pop. A player reports the bitrate of its variant, whichever segments
+// that lists.
+func (e *Edge) applyGroupCeiling(report *player.Report, pop topology.PopID) {
+	report.GroupKbps = 0
+	t := e.env.Settings.Topology
+	if report.Kind == player.Module || pop == topology.NoPop || !t.Pops[pop].HasSharedPlaylists || !e.env.Settings.IsSteered(report.Session) {
+		return
+	}
+	id := group.Assign(t, report.Cohort, report.Session)
+	report.GroupKbps = uint16(id.SelectKbps(t, report.Channel, e.leases.groups[id.Shard].log.GetHistory(pop).GetNewest()))
+	if pop == report.Path {
+		report.BitrateKbps = min(report.BitrateKbps, uint32(report.GroupKbps))
+	}
 }

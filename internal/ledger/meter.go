@@ -110,7 +110,7 @@ func newMeter(state *State) *meter {
 			usage: popUsage{
 				soldRate: money.Rate(encoded.SoldRate), usedKbps: encoded.UsedKbps,
 				modeledRate: encoded.ModeledRate, offsetRate: encoded.OffsetRate, fastOffsetRate: encoded.FastOffsetRate,
-				shiftedRate: encoded.ShiftedRate, floors: decodeSilence(encoded.Floors), manifests: decodeSilence(encoded.Manifests),
+				shownRate: encoded.OffsetRate, shiftedRate: encoded.ShiftedRate, floors: decodeSilence(encoded.Floors), manifests: decodeSilence(encoded.Manifests),
 			},
 		}
 		if encoded.Reading != nil {

@@ -190,6 +190,10 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 	// A session that is found silent got its last grant under earlier terms.
 	idleLength := clock.Millis(updatePeak(a.IdlePeak, now, spending.MaxRequestAge+2*state.model.ReportInterval, l.terms.IdleLengthMs))
 	a.countFloors(now, reported, l.arrivals, findSilentLengths(state, now, idleLength), &s.usage)
+	if state.model.FollowsGroups {
+		// A fall may be a cut of the groups' ceilings, and another cut makes room for the players that return from a pause.
+		a.ManifestPeak.Reset()
+	}
 	a.countManifests(now, reported, s.usage.unseenRate, l.sumRecentManifests())
 	s.audienceRate = a.floorRate + a.manifestRate
 	l.arrivals = &message.ArrivalSums{}

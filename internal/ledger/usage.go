@@ -20,6 +20,8 @@ type popUsage struct {
 	// modeledRate is the unseen arrivals less their expected departures. offsetRate and fastOffsetRate are means of what the meter has
 	// shown beyond that and the reported use.
 	modeledRate, offsetRate, fastOffsetRate float64
+	// shownRate is the offset without its delay, as far as noise and credit do not explain that.
+	shownRate float64
 	// recentOffsets has the fast offsets that span persistenceLength, oldest first.
 	recentOffsets []offsetSample
 	// shiftedRate is the part of the unseen spend that other PoPs' meters have taken over since this one stopped.

@@ -145,6 +145,9 @@ func (l *SpendLimiter) HasUngatedFallback(report *player.Report) bool {
 	return l.model.HasUngatedFallback(report)
 }
 
+// FollowsGroups is that of spending.CostModel.
+func (l *SpendLimiter) FollowsGroups() bool { return l.model.FollowsGroups }
+
 // ComputeViewerKbps returns the mean billed bitrate, at the lowest price, of the manifests of joiners like that of report. One that has
 // a path cannot wait for a seat. Once the seats run short, it gets at most an equal share for the expected audience.
 func (l *SpendLimiter) ComputeViewerKbps(now clock.Millis, report *player.Report) float64 {
