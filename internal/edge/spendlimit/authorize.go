@@ -61,7 +61,11 @@ func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal
 		minRung = p.KeptRung
 	}
 	fundedRung := l.throttleRung(c, p, lastingRate)
-	for rung := p.Rung; rung >= minRung; rung-- {
+	maxRung := p.Rung
+	if l.isPaced {
+		maxRung = fundedRung
+	}
+	for rung := maxRung; rung >= minRung; rung-- {
 		o := l.buildOffer(now, c, p, l.computeCost(p, rung, lastingRate), rung <= fundedRung)
 		o.grant.Kbps = l.model.Topology.Channels[p.Report.Channel].Ladder[rung]
 		if rung == 0 || !c.hasUnpaidFailures && l.isAcceptable(now, c, p, &o, previous) {

@@ -43,6 +43,8 @@ type SpendLimiter struct {
 	paidCeilings, paidReduced slotRates
 	// sessionLimit is the spend rate to which the throttle cuts sessions.
 	sessionLimit money.Rate
+	// isPaced means that the limit is the ledger's pace. It then cuts paid steps too, since the meters refund those.
+	isPaced bool
 	// The pool can extend all ceilings until ceilingEnd, and all reduced steps until reducedEnd.
 	ceilingEnd, reducedEnd slot
 }
@@ -116,6 +118,10 @@ func (l *SpendLimiter) refresh(now clock.Millis) {
 	d.reduced.listPaidRates(current, &l.paidReduced)
 
 	creditRate := l.findThrottleRate(now)
+	paceRate := max(0, (d.ceilings.rate+d.floorRate).Scale(l.terms.PaceShare)-d.floorRate)
+	if l.isPaced = l.terms.PaceShare > 0 && l.IsConfirmed(now) && paceRate < creditRate; l.isPaced {
+		creditRate = paceRate
+	}
 	l.sessionLimit = d.findSessionLimit(creditRate)
 	ceilingRate := min(d.ceilings.rate, creditRate)
 	// Where the credit ends soon, as at the end of a budget window, a short grant is better than a low one.
@@ -137,9 +143,6 @@ func (l *SpendLimiter) findThrottleRate(now clock.Millis) money.Rate {
 	}
 	if rate < d.ceilings.rate {
 		rate = rate.Scale(throttleShare)
-	}
-	if l.terms.PaceShare > 0 && l.IsConfirmed(now) {
-		rate = min(rate, max(0, (d.ceilings.rate+d.floorRate).Scale(l.terms.PaceShare)-d.floorRate))
 	}
 	return rate
 }
