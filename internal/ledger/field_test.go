@@ -73,7 +73,7 @@ func TestHazard26PausedPlayersKeepTheirFloors(t *testing.T) {
 	requireWithin(t, "spend ratio after the resumption", w.computeSpendRatio(7), 0.25, 1)
 }
 
-func TestHazard27EdgeWithoutTheLedgerExtendsNoFloorPastItsAllowance(t *testing.T) {
+func TestHazard27CutOffEdgeExtendsNoIdleTime(t *testing.T) {
 	options := newFieldOptions(time.Minute, 4*peakFloorKbps)
 	options.viewerCount = 20
 	w := newWorld(t, options)
@@ -81,7 +81,7 @@ func TestHazard27EdgeWithoutTheLedgerExtendsNoFloorPastItsAllowance(t *testing.T
 	w.runUntil(20)
 	w.isCut[w.edges[0].name] = true
 	w.runUntil(1200)
-	// The meters now show no player, so the ledger releases the floors once the allowance has ended.
+	// The meters now show no player, so the floors end.
 	w.setPausedShare(1)
 	w.runUntil(1300)
 	for _, v := range w.viewers {
@@ -232,7 +232,7 @@ func TestPlayersThatEscapeEveryLimitAreForecastAndReported(t *testing.T) {
 	}
 }
 
-func TestUnusedAllowancesDoNotRaiseTheLowestCap(t *testing.T) {
+func TestUnusedCreditDoesNotRaiseTheLowestCap(t *testing.T) {
 	w := newWorld(t, worldOptions{window: time.Hour, edit: func(d *config.Deployment) { d.Budget.CapDollars = 18_000 }})
 	w.runUntil(30)
 	if lowest := w.getStatus(0).LowestCap; lowest.Dollars() > 0.01 {

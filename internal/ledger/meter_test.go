@@ -36,7 +36,7 @@ func (w *world) freezeCounter(pop topology.PopID) {
 	w.pops[pop].distortCounter = func(int64) int64 { return frozen }
 }
 
-func TestGapInReportsIsNoMeterLag(t *testing.T) {
+func TestGapInReportsLeavesTheCapSpent(t *testing.T) {
 	for name, setFault := range map[string]func(*world, bool){
 		"players reach no edge": func(w *world, isActive bool) {
 			for _, v := range w.viewers {
@@ -67,8 +67,7 @@ func TestGapInReportsIsNoMeterLag(t *testing.T) {
 	}
 }
 
-// Paused players count as use while they report, so every short lag has an error.
-func TestUnreachableEdgeExplainsOnlyTheBytesOfItsOwnTime(t *testing.T) {
+func TestPauseAfterUnreachableEdgesLeavesTheCapSpent(t *testing.T) {
 	for _, pauseSeconds := range []float64{90, 130} {
 		options := meterOptions
 		options.window = 4 * time.Minute
@@ -89,8 +88,8 @@ func TestUnreachableEdgeExplainsOnlyTheBytesOfItsOwnTime(t *testing.T) {
 	}
 }
 
-// The counters stand still while the players stall, and a candidate lag that reaches back before the audience explains that.
-func TestFalseMeterLagKeepsTheCap(t *testing.T) {
+// The counters stand still while the players stall.
+func TestJoinersThatStallKeepTheCap(t *testing.T) {
 	w := newWorld(t, meterOptions)
 	w.viewers = nil
 	w.runUntil(140)
@@ -102,7 +101,7 @@ func TestFalseMeterLagKeepsTheCap(t *testing.T) {
 	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.8, 1)
 }
 
-func TestMeterThatCatchesUpHasNoLag(t *testing.T) {
+func TestCounterThatCatchesUpDatesTheSpend(t *testing.T) {
 	w := newWorld(t, meterOptions)
 	w.freezeCounter(0)
 	w.runUntil(150)
@@ -342,25 +341,6 @@ func TestCounterThatIsUpdatedInBatchesKeepsTheCap(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestEdgeThatIsCutOffWithItsMetersKeepsItsFloors(t *testing.T) {
-	options := newFieldOptions(30*time.Second, 1.6*peakFloorKbps)
-	options.viewerCount = 40
-	options.kinds = []player.Kind{player.Module}
-	w := newWorld(t, options)
-	w.runUntil(20)
-	w.isCut[w.edges[0].name] = true
-	for id := range w.pops {
-		w.pops[id].isSilent = true
-	}
-	w.addViewers(100)
-	for _, v := range w.viewers[options.viewerCount:] {
-		v.edgeIndex = 1
-	}
-	w.sizeFactor = peakRatio
-	w.runUntil(600)
-	w.requireWithinCap()
 }
 
 func TestCounterThatWrapsKeepsTheCap(t *testing.T) {

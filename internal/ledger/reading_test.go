@@ -4,10 +4,13 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-func TestFirstReadingsMakeNoUnusedAllowanceFinal(t *testing.T) {
+func TestFirstReadingsMakeNoUnusedCreditFinal(t *testing.T) {
 	// offset sets the phase of the checkpoints relative to the readings, and seeds the message delays.
 	for offset := clock.Millis(0); offset < clock.Second; offset += clock.Second / 10 {
 		options := defaultOptions
@@ -22,7 +25,32 @@ func TestFirstReadingsMakeNoUnusedAllowanceFinal(t *testing.T) {
 		}
 		w.runUntil(10)
 		status := w.getStatus(0)
-		// The prepaid reservations cost under 0.1% of the cap until the first readings.
 		requireWithin(t, "spend / cap without viewers", float64(status.Spent)/float64(status.Cap), 0, 0.001)
 	}
+}
+
+func TestFalseCounterJumpIsNotBilled(t *testing.T) {
+	w := newWorld(t, meterOptions)
+	for id := range w.pops {
+		w.pops[id].capacityKbps = 500_000
+	}
+	w.runUntil(60)
+	jumpBytes := w.pops[0].byteCount
+	w.pops[0].distortCounter = func(byteCount int64) int64 { return byteCount + jumpBytes }
+	w.runUntil(190)
+	w.requireWithinCap()
+	require.ExpectedFailure(t, "false_meter_jump", checkRange("reported spend / bill", w.sumReportedSpend(0)/w.bills[0], 0.99, 1.001))
+}
+
+func TestRetiredPopDelaysNoRefund(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, meterOptions)
+	w.propose = func(*viewer) (topology.PopID, int) {
+		return roletest.BravoPop, len(w.model.Topology.Channels[0].Ladder) - 1
+	}
+	w.runUntil(5)
+	w.changeSettings(func(d *config.Deployment) { d.Pops[roletest.AlphaPop].Retired = true })
+	w.pops[roletest.AlphaPop].isSilent = true
+	w.runUntil(360)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.9, 1)
 }

@@ -8,7 +8,7 @@ type wasteAccount struct {
 	unreportedKbit, countedKbit, owedKbit int32
 }
 
-// RecordFailure adds a failed request above the lowest rung that received byteCount. Floor reservations pay for the lowest rung.
+// RecordFailure adds a failed request above the lowest rung that received byteCount. Floors pay for the lowest rung.
 func (w *wasteAccount) RecordFailure(byteCount int32) { w.unreportedKbit += (byteCount + 124) / 125 }
 
 // RecordReport follows the sending of a report. countsFailures says that it has the failures since the previous one.

@@ -106,12 +106,12 @@ func TestCutRefundsNothingAndCountsUntilTheEarlierGrantEnds(t *testing.T) {
 	ceilingUntil := s.report.Held.CeilingUntil
 	unsoldRate := f.GetUnsoldRate(ceilingUntil - 1)
 	for f.play(f.swept, 0, 1); f.now < ceilingUntil; f.play(f.swept, 0, 1) {
-		if rate := money.Rate(f.request.Audience.Pops[0].SoldRate); rate < standardPrice.RateAt(topKbps) || f.GetUnsoldRate(ceilingUntil-1) != unsoldRate {
+		if rate := money.Rate(f.request.Audience.Pops[0].SoldRate + f.request.Audience.Pops[0].FloorRate); rate < standardPrice.RateAt(topKbps) || f.GetUnsoldRate(ceilingUntil-1) != unsoldRate {
 			t.Fatalf("a rate of %d counts as sold, or the pool has changed, while a gate may serve %d kbit/s for %d ms", rate, topKbps, ceilingUntil-f.now)
 		}
 	}
 	lowestKbps := int64(f.play(f.swept, 0, 70))
-	if rate := money.Rate(f.request.Audience.Pops[0].SoldRate); topKbps != 4500 || rate != standardPrice.RateAt(lowestKbps) {
+	if rate := money.Rate(f.request.Audience.Pops[0].SoldRate + f.request.Audience.Pops[0].FloorRate); topKbps != 4500 || rate != standardPrice.RateAt(lowestKbps) {
 		t.Errorf("a rate of %d counts as sold after a cut from %d to %d kbit/s", rate, topKbps, lowestKbps)
 	}
 }

@@ -95,7 +95,7 @@ func TestPeriodicCounterThatSticksRefundsNothing(t *testing.T) {
 	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(150), 1, 1.5)
 }
 
-func TestOverstatedUseIsNoShortfallOfAPeriodicMeter(t *testing.T) {
+func TestPeriodicMeterRefundsOverstatedUse(t *testing.T) {
 	t.Parallel()
 	options := defaultOptions
 	options.window = 20 * time.Minute
@@ -116,7 +116,7 @@ func TestOverstatedUseIsNoShortfallOfAPeriodicMeter(t *testing.T) {
 	requireWithin(t, "counted spend / bill", float64(w.getStatus(0).Spent)/w.sumBills(0, 917), 1, 1.01)
 }
 
-func TestSmallSegmentsAreNoShortfallOfACounterThatIsUpdatedInBatches(t *testing.T) {
+func TestBatchedCounterRefundsSmallSegments(t *testing.T) {
 	t.Parallel()
 	options := defaultOptions
 	options.window = 20 * time.Minute
@@ -154,7 +154,7 @@ func (w *world) measureSettledShare() float64 {
 	return float64(w.getStatus(0).Spent) / w.sumBills(0, 617)
 }
 
-func TestSmallSegmentsAreNoShortfallOfAPeriodicMeter(t *testing.T) {
+func TestPeriodicMeterRefundsSmallSegments(t *testing.T) {
 	t.Parallel()
 	w := newPeriodicWorld(t)
 	w.sizeFactor = 0.3

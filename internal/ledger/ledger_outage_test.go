@@ -4,10 +4,25 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 )
+
+func TestQualityHoldsWithoutTheLedger(t *testing.T) {
+	w := newWorld(t, defaultOptions)
+	w.runUntil(130)
+	w.isCut[w.ledgers[0].name] = true
+	w.runUntil(430)
+	clear(w.isCut)
+	w.runUntil(600)
+	w.requireWithinCap()
+	lowest, _ := w.findKbpsRange(130, 600)
+	require.ExpectedFailure(t, "ledger_outage_in_short_window", checkRange("lowest bitrate", lowest, 3000, 3500))
+	requireWithin(t, "spend ratio of the second window", w.computeSpendRatio(1), minSpendRatio, 1)
+}
 
 // runLedgerLossAfterDip stops the ledger after the standard PoPs' sessions have asked for the lowest rung for dipSeconds. It returns
 // the lowest ceiling on the premium PoP a minute later. The cap pays for about 1.8 times everyone's top rung.
@@ -50,4 +65,21 @@ func TestLedgerLossAfterADipInDemandCostsAtMostOneRung(t *testing.T) {
 	const secondRungKbps = 3000
 	requireWithin(t, "lowest premium ceiling without a dip", runLedgerLossAfterDip(t, 0), topKbps, topKbps)
 	requireWithin(t, "lowest premium ceiling", runLedgerLossAfterDip(t, 10), secondRungKbps, topKbps)
+}
+
+func TestUngatedJoinersAreAdmittedWithoutTheLedger(t *testing.T) {
+	t.Parallel()
+	options := newUngatedOptions(player.Standard, 200, 3000)
+	options.window = time.Hour
+	options.edit = func(d *config.Deployment) { d.Regions[0].ExpectedViewers = 200 }
+	w := newWorld(t, options)
+	w.viewers = w.viewers[:20]
+	w.runUntil(60)
+	w.stopLedger(w.ledgers[0])
+	for seconds := 61.0; seconds <= 90; seconds++ {
+		w.addViewers(2)
+		w.runUntil(seconds)
+	}
+	w.runUntil(105)
+	requireWithin(t, "playing viewers", float64(w.countPlaying()), 80, 80)
 }

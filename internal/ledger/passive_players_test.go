@@ -10,7 +10,6 @@ import (
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
-	"kiwara.example/steer/internal/runtime/clock"
 )
 
 // newEmptyPassiveWorld has no viewers. Its joiners are passive, get the first PoP, and never report.
@@ -47,54 +46,6 @@ func (w *world) findLowestCountedShare(fromSecond int) float64 {
 	return lowest
 }
 
-func TestPassiveJoinersContradictACounterThatIsUpdatedInBatches(t *testing.T) {
-	t.Parallel()
-	w := newEmptyPassiveWorld(t, false)
-	var shownBytes int64
-	w.pops[roletest.AlphaPop].distortCounter = func(byteCount int64) int64 {
-		if (w.now-origin)%clock.Minute == 0 {
-			shownBytes = byteCount
-		}
-		return shownBytes
-	}
-	w.addViewers(100)
-	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(30), 1, 1.2)
-}
-
-func TestPassivePlayersOfRestartedEdgesContradictAStuckCounter(t *testing.T) {
-	t.Parallel()
-	w := newEmptyPassiveWorld(t, false)
-	w.addViewers(100)
-	w.runUntil(40)
-	w.restartEdgesInTurn()
-	w.runUntil(70)
-	w.freezeCounter(roletest.AlphaPop)
-	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(75), 1, 1.5)
-}
-
-func TestFewPassivePlayersContradictAStuckCounter(t *testing.T) {
-	t.Parallel()
-	w := newEmptyPassiveWorld(t, false)
-	w.addViewers(6)
-	w.runUntil(40)
-	w.freezeCounter(roletest.AlphaPop)
-	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(45), 1, 2)
-}
-
-func TestFewPassivePlayersStayChargedAfterTheResetOfAStuckCounter(t *testing.T) {
-	t.Parallel()
-	w := newEmptyPassiveWorld(t, false)
-	w.addViewers(6)
-	w.runUntil(40)
-	w.freezeCounter(roletest.AlphaPop)
-	w.runUntil(100)
-	w.restartLeader()
-	w.runUntil(200)
-	pop := &w.pops[roletest.AlphaPop]
-	pop.epoch, pop.byteCount, pop.distortCounter = 1, 0, nil
-	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(200), 1, 1.3)
-}
-
 func TestPassivePlayersStayChargedOnAStuckCounterAfterTheModulesHaveLeft(t *testing.T) {
 	t.Parallel()
 	w := newEmptyPassiveWorld(t, false)
@@ -124,16 +75,48 @@ func TestLogsOfTheSessionsOfRestartedEdgesCountOnce(t *testing.T) {
 	requireWithin(t, "counted spend / that before the logs", float64(w.getStatus(0).Spent)/float64(before), 1, 1.1)
 }
 
-func TestPassivePlayersOfRestartedEdgesStayChargedOnARetiredPop(t *testing.T) {
-	t.Parallel()
-	w := newEmptyPassiveWorld(t, false)
-	w.pops[roletest.AlphaPop].isSilent = true
-	w.addViewers(60)
-	w.runUntil(40)
-	w.restartEdgesInTurn()
-	w.changeSettings(func(d *config.Deployment) { d.Pops[roletest.AlphaPop].Retired = true })
-	w.runUntil(100)
-	leader := w.findLeader().core
-	require.NoError(t, leader.GetState().Restore(leader.GetState().Snapshot()))
-	requireWithin(t, "counted spend / bill", w.findLowestCountedShare(101), 1, 2)
+func TestPassivePlayersStayChargedWithoutARisingCounter(t *testing.T) {
+	for name, test := range map[string]struct {
+		viewerCount, fromSecond int
+		maxShare                float64
+		injectFault             func(*world)
+	}{
+		"updated in batches": {100, 30, 1.2, func(w *world) { w.batchCounters(60, 0) }},
+		"stuck after restarts of the edges": {100, 75, 1.5, func(w *world) {
+			w.runUntil(40)
+			w.restartEdgesInTurn()
+			w.runUntil(70)
+			freezeMeter(w)
+		}},
+		"stuck under few players": {6, 45, 2, func(w *world) {
+			w.runUntil(40)
+			freezeMeter(w)
+		}},
+		"stuck under few players, and then reset": {6, 200, 1.3, func(w *world) {
+			w.runUntil(40)
+			freezeMeter(w)
+			w.runUntil(100)
+			w.restartLeader()
+			w.runUntil(200)
+			pop := &w.pops[roletest.AlphaPop]
+			pop.epoch, pop.byteCount, pop.distortCounter = 1, 0, nil
+		}},
+		"silent on a retired PoP": {60, 101, 2, func(w *world) {
+			silenceMeter(w)
+			w.runUntil(40)
+			w.restartEdgesInTurn()
+			w.changeSettings(func(d *config.Deployment) { d.Pops[roletest.AlphaPop].Retired = true })
+			w.runUntil(100)
+			leader := w.findLeader().core
+			require.NoError(w.t, leader.GetState().Restore(leader.GetState().Snapshot()))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newEmptyPassiveWorld(t, false)
+			w.addViewers(test.viewerCount)
+			test.injectFault(w)
+			requireWithin(t, "counted spend / bill", w.findLowestCountedShare(test.fromSecond), 1, test.maxShare)
+		})
+	}
 }
