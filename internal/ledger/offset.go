@@ -65,13 +65,6 @@ func (m *meter) measureOffset(id topology.PopID, from, until clock.Millis, cost 
 	sizeNoiseRate := (m.model.PeakFactor - 1) * expectedRate
 	noiseRate := sizeNoiseRate + burstShare*expectedRate + math.Sqrt(float64(m.model.Topology.Pops[id].Price.RateAt(int64(m.model.Topology.TopKbps)))*expectedRate)/2
 	isIncomplete := until > m.incompleteFrom && from < m.incompleteUntil+3*fastOffsetLength
-	computeLevel := func() float64 {
-		if isIncomplete {
-			return max(0, modeledRate+min(u.fastOffsetRate, max(u.offsetRate, float64(m.silentFloorRate))))
-		}
-		return max(0, modeledRate+min(u.offsetRate, u.fastOffsetRate+noiseRate))
-	}
-	previousLevel := computeLevel()
 
 	offsetRate := float64(cost.RateOver(until-from)) - usedRate - modeledRate
 	if until-from > persistenceLength {
@@ -101,9 +94,15 @@ func (m *meter) measureOffset(id topology.PopID, from, until clock.Millis, cost 
 	u.manifests.dropUntil(min(from, until-persistenceLength-2*fastOffsetLength))
 	m.offsetRise += next - u.offsetRate
 	u.offsetRate = next
-	if until >= m.checkpoint-ratePeriod {
-		m.unseenFall += previousLevel - computeLevel()
+
+	shownRate := min(u.offsetRate, u.fastOffsetRate+noiseRate)
+	if isIncomplete {
+		shownRate = min(u.fastOffsetRate, max(u.offsetRate, float64(m.silentFloorRate)))
 	}
+	if until >= m.checkpoint-ratePeriod {
+		m.unseenFall += max(-modeledRate, u.shownRate) - max(-modeledRate, shownRate)
+	}
+	u.shownRate = shownRate
 }
 
 func (m *meter) recordAgreement(id topology.PopID, instant clock.Millis, isAgreeing bool) {
