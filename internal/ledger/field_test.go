@@ -107,17 +107,15 @@ func TestHazard28UngatedPlayersAreChargedUntilTheirURLsExpire(t *testing.T) {
 		d.Encoding.PeakRatio = peakRatio
 		d.Budget.MediaURLLifetime = time.Hour
 	}
-	w := newWorld(t, reserveWorstCase(options))
-	w.checkBoundsAtEachStep()
-	w.replaceAudienceByPausing(4, 120)
-	w.requireWithinCap()
-	requireWithin(t, "spend ratio after the resumption", w.computeSpendRatio(11), 0.7, 1)
-
-	w = newWorld(t, options)
-	w.replaceAudienceByPausing(4, 120)
-	w.runUntil(730)
-	limit, _ := w.settings.GetCap(11)
-	requireWithin(t, "reported / actual excess without the worst case", float64(w.getLedgerStatus().ExcessMicros)/(w.bills[11]-float64(limit)), 0.99, 1.01)
+	checkManifestPromise(t, options, func(w *world) {
+		if w.settings.Topology.Deployment.Budget.ReservesWorstCase {
+			w.checkBoundsAtEachStep()
+		}
+		w.replaceAudienceByPausing(4, 120)
+	}, func(w *world) {
+		w.requireWithinCap()
+		requireWithin(w.t, "spend ratio after the resumption", w.computeSpendRatio(11), 0.7, 1)
+	})
 }
 
 func TestHazard30LargestSegmentsStayWithinCapUnderLateMeters(t *testing.T) {
