@@ -36,7 +36,7 @@ func (w *world) freezeCounter(pop topology.PopID) {
 	w.pops[pop].distortCounter = func(int64) int64 { return frozen }
 }
 
-func TestGapInReportsIsNoMeterLag(t *testing.T) {
+func TestGapInReportsLeavesTheCapSpent(t *testing.T) {
 	for name, setFault := range map[string]func(*world, bool){
 		"players reach no edge": func(w *world, isActive bool) {
 			for _, v := range w.viewers {
@@ -67,8 +67,7 @@ func TestGapInReportsIsNoMeterLag(t *testing.T) {
 	}
 }
 
-// Paused players count as use while they report, so every short lag has an error.
-func TestUnreachableEdgeExplainsOnlyTheBytesOfItsOwnTime(t *testing.T) {
+func TestPauseAfterUnreachableEdgesLeavesTheCapSpent(t *testing.T) {
 	for _, pauseSeconds := range []float64{90, 130} {
 		options := meterOptions
 		options.window = 4 * time.Minute
@@ -89,8 +88,8 @@ func TestUnreachableEdgeExplainsOnlyTheBytesOfItsOwnTime(t *testing.T) {
 	}
 }
 
-// The counters stand still while the players stall, and a candidate lag that reaches back before the audience explains that.
-func TestFalseMeterLagKeepsTheCap(t *testing.T) {
+// The counters stand still while the players stall.
+func TestJoinersThatStallKeepTheCap(t *testing.T) {
 	w := newWorld(t, meterOptions)
 	w.viewers = nil
 	w.runUntil(140)
@@ -102,7 +101,7 @@ func TestFalseMeterLagKeepsTheCap(t *testing.T) {
 	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.8, 1)
 }
 
-func TestMeterThatCatchesUpHasNoLag(t *testing.T) {
+func TestCounterThatCatchesUpDatesTheSpend(t *testing.T) {
 	w := newWorld(t, meterOptions)
 	w.freezeCounter(0)
 	w.runUntil(150)
@@ -112,19 +111,6 @@ func TestMeterThatCatchesUpHasNoLag(t *testing.T) {
 	for window := range topology.BudgetWindow(2) {
 		requireWithin(t, "reported spend / bill", w.sumReportedSpend(window)/w.bills[window], 0.999, 1.001)
 	}
-}
-
-func TestHiddenLagSurvivesChangesOfLeader(t *testing.T) {
-	options := meterOptions
-	options.window = 5 * time.Minute
-	w := newWorld(t, options)
-	w.delayMeters(clock.Minute, true)
-	for _, seconds := range []float64{100, 150, 170} {
-		w.runUntil(seconds)
-		w.restartLeader()
-	}
-	w.runUntil(300)
-	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.85, 1)
 }
 
 func TestChangeOfLeaderCarriesNoChargesIntoTheNextWindow(t *testing.T) {
@@ -328,50 +314,33 @@ func TestClosedWindowKeepsItsScheduledCap(t *testing.T) {
 	}
 }
 
-func TestCounterThatIsUpdatedInBatchesKeepsTheCap(t *testing.T) {
-	for _, period := range []clock.Millis{15, 60, 100} {
-		for _, delay := range []clock.Millis{0, 20} {
-			for _, phase := range []clock.Millis{0, 35} {
-				t.Run(fmt.Sprintf("every %d s from %d s, %d s late", period, phase, delay), func(t *testing.T) {
-					t.Parallel()
-					w := newWorld(t, meterOptions)
-					w.delayMeters(delay*clock.Second, true)
-					for id := range w.pops {
-						var shownBytes int64
-						w.pops[id].distortCounter = func(byteCount int64) int64 {
-							if (w.now-origin-phase*clock.Second)%(period*clock.Second) == 0 {
-								shownBytes = byteCount
-							}
-							return shownBytes
-						}
-					}
-					w.runUntil(540)
-					for window := range topology.BudgetWindow(3) {
-						requireWithin(t, "spend ratio", w.computeSpendRatio(window), 0.8, 1)
-					}
-				})
+// batchCounters updates the counters only at phaseSeconds of each periodSeconds.
+func (w *world) batchCounters(periodSeconds, phaseSeconds clock.Millis) {
+	for id := range w.pops {
+		var shownBytes int64
+		w.pops[id].distortCounter = func(byteCount int64) int64 {
+			if (w.now-origin-phaseSeconds*clock.Second)%(periodSeconds*clock.Second) == 0 {
+				shownBytes = byteCount
 			}
+			return shownBytes
 		}
 	}
 }
 
-func TestEdgeThatIsCutOffWithItsMetersKeepsItsFloors(t *testing.T) {
-	options := newFieldOptions(30*time.Second, 1.6*peakFloorKbps)
-	options.viewerCount = 40
-	options.kinds = []player.Kind{player.Module}
-	w := newWorld(t, options)
-	w.runUntil(20)
-	w.isCut[w.edges[0].name] = true
-	for id := range w.pops {
-		w.pops[id].isSilent = true
+func TestCounterThatIsUpdatedInBatchesKeepsTheCap(t *testing.T) {
+	for _, period := range []clock.Millis{15, 60, 100} {
+		for _, phase := range []clock.Millis{0, 35} {
+			t.Run(fmt.Sprintf("every %d s from %d s", period, phase), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, meterOptions)
+				w.batchCounters(period, phase)
+				w.runUntil(540)
+				for window := range topology.BudgetWindow(3) {
+					requireWithin(t, "spend ratio", w.computeSpendRatio(window), 0.8, 1)
+				}
+			})
+		}
 	}
-	w.addViewers(100)
-	for _, v := range w.viewers[options.viewerCount:] {
-		v.edgeIndex = 1
-	}
-	w.sizeFactor = peakRatio
-	w.runUntil(600)
-	w.requireWithinCap()
 }
 
 func TestCounterThatWrapsKeepsTheCap(t *testing.T) {

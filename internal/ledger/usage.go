@@ -20,6 +20,8 @@ type popUsage struct {
 	// modeledRate is the unseen arrivals less their expected departures. offsetRate and fastOffsetRate are means of what the meter has
 	// shown beyond that and the reported use.
 	modeledRate, offsetRate, fastOffsetRate float64
+	// shownRate is the offset without its delay, as far as noise and credit do not explain that.
+	shownRate float64
 	// recentOffsets has the fast offsets that span persistenceLength, oldest first.
 	recentOffsets []offsetSample
 	// shiftedRate is the part of the unseen spend that other PoPs' meters have taken over since this one stopped.
@@ -86,7 +88,7 @@ func (m *meter) addCharges(from, until clock.Millis) {
 		// The use beyond the grants is overhead, which the offsets measure.
 		usedRate, chargedRate := min(pop.usage.soldRate, m.getUsedRate(topology.PopID(id))), m.getChargedRate(topology.PopID(id))
 		// A remainder below every rendition is no session.
-		if until > from && chargedRate >= m.model.Topology.Pops[id].Price.RateAt(m.lowestKbps)/2 {
+		if until > from && chargedRate >= m.model.Topology.Pops[id].Price.RateAt(int64(m.model.Topology.LowestKbps))/2 {
 			pop.charges = pop.charges.add(estimate{
 				from: from, until: until, cost: chargedRate.FractionalCostOver(until - from), used: usedRate.FractionalCostOver(until - from),
 				modeled: money.Rate(pop.usage.modeledRate).FractionalCostOver(until - from),
@@ -156,7 +158,7 @@ func (m *meter) sumUsage() (total usage) {
 func (m *meter) listUnmeteredPops() (pops []uint32) {
 	for id := range m.pops {
 		pop := &m.pops[id]
-		if pop.usage.getUnseenRate() >= m.model.Topology.Pops[id].Price.RateAt(m.lowestKbps) && (pop.getReadAt() == 0 || pop.hasStopped(m.checkpoint)) {
+		if pop.usage.getUnseenRate() >= m.model.Topology.Pops[id].Price.RateAt(int64(m.model.Topology.LowestKbps)) && (pop.getReadAt() == 0 || pop.hasStopped(m.checkpoint)) {
 			pops = append(pops, uint32(id))
 		}
 	}
