@@ -25,8 +25,8 @@ type Controller struct {
 	// nonces holds the newest nonce of each edge.
 	nonces map[topology.NodeID]*message.Nonce
 	// members holds the keys of nonces that belong to each pool, in the order of their first heartbeats.
-	members map[topology.NodeID][]topology.NodeID
-	outages edgeOutages
+	members        map[topology.NodeID][]topology.NodeID
+	edgesCheckedAt clock.Millis
 }
 
 // ListGroups returns the Raft groups of all shards.
@@ -40,7 +40,7 @@ func ListGroups(t *topology.Topology) []replica.Group {
 
 // New opens the node's replicas.
 func New(env role.Environment) (*Controller, error) {
-	c := &Controller{env: env, model: spending.NewCostModel(env.Settings.Topology), nonces: map[topology.NodeID]*message.Nonce{}, outages: edgeOutages{reportedAt: map[shardReplica]clock.Millis{}}}
+	c := &Controller{env: env, model: spending.NewCostModel(env.Settings.Topology), nonces: map[topology.NodeID]*message.Nonce{}}
 	c.members = map[topology.NodeID][]topology.NodeID{}
 	c.growShards(len(env.Settings.Topology.Shards))
 	host, err := replica.Open(env, ListGroups(env.Settings.Topology), func(group replica.GroupID) replica.StateMachine {
@@ -80,8 +80,6 @@ func (c *Controller) Receive(now clock.Millis, from topology.NodeID, payload pro
 	switch m := payload.(type) {
 	case *message.EdgeHeartbeat:
 		c.recordHeartbeat(now, from, m)
-	case *message.EdgeOutage:
-		c.recordEdgeOutage(now, from, m)
 	case *message.Summary:
 		if l := c.findLeader(m.Shard); l != nil {
 			l.recordSummary(now, from, m)

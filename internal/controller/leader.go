@@ -52,8 +52,6 @@ type leader struct {
 	newestMeasuredAt clock.Millis
 	// rollbackDetectedAt is when the leader last proposed a halt, or 0.
 	rollbackDetectedAt clock.Millis
-	// cutOffAt is the time since which the leader is known to reach no edge, or 0.
-	cutOffAt clock.Millis
 	// batchNumberByEdge has the highest batch number that each edge has reported to this leader.
 	batchNumberByEdge map[topology.NodeID]uint64
 	groups            groupReports

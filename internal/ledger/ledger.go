@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -21,6 +22,8 @@ const (
 	Group replica.GroupID = 0
 	// proposalTimeout is the time after which a proposal that was not applied is replaced.
 	proposalTimeout = 2 * clock.Second
+	// shardTimeout is the time without a request after which a replica counts as cut off from a shard.
+	shardTimeout = 3 * spending.RequestInterval
 	// maxUnwitnessedGap is the longest time from one round to the next that no PoP's clock has to confirm. It covers
 	// a failover, and bounds how long the ledger waits after a round that a fast clock has dated.
 	maxUnwitnessedGap = 9 * clock.Second / 2
@@ -44,6 +47,8 @@ type Ledger struct {
 	baselines map[topology.NodeID][]*message.MeterReading
 	// statuses has the newest status of each node.
 	statuses map[topology.NodeID]*message.NodeStatus
+	// requestedAt has the time at which the last request of each shard arrived.
+	requestedAt map[uint32]clock.Millis
 }
 
 // ListGroups returns the ledger's one Raft group.
@@ -53,7 +58,7 @@ func ListGroups(t *topology.Topology) []replica.Group {
 
 // New opens the replica's store.
 func New(env role.Environment) (*Ledger, error) {
-	l := &Ledger{env: env, state: NewState(), baselines: map[topology.NodeID][]*message.MeterReading{}}
+	l := &Ledger{env: env, state: NewState(), baselines: map[topology.NodeID][]*message.MeterReading{}, requestedAt: map[uint32]clock.Millis{}}
 	var err error
 	if l.logs, err = openLogStore(&l.env); err != nil {
 		return nil, err
@@ -78,6 +83,7 @@ func (l *Ledger) GetHistory() *settings.History { return &l.state.history }
 func (l *Ledger) Receive(now clock.Millis, from topology.NodeID, payload proto.Message) {
 	switch received := payload.(type) {
 	case *message.SliceRequest:
+		l.requestedAt[received.Shard] = now
 		l.receiveRequest(now, from, received)
 	case *message.MeterReadings:
 		l.receiveReadings(now, from, received)
@@ -152,6 +158,8 @@ func (l *Ledger) receiveReadings(now clock.Millis, from topology.NodeID, reading
 
 // Tick implements role.Core.
 func (l *Ledger) Tick(now clock.Millis) {
+	maps.DeleteFunc(l.requestedAt, func(_ uint32, at clock.Millis) bool { return now-at > shardTimeout })
+	l.host.SetUnreachableCount(Group, max(0, len(l.env.Settings.Topology.Shards)-len(l.requestedAt)))
 	l.host.Tick(now)
 	l.logs.SendChanges(now, &l.env)
 	term, leading := l.host.GetLeadership(Group)

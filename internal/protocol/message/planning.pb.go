@@ -1717,51 +1717,6 @@ func (x *PopSignal) GetAudience() *PopAudience {
 	return nil
 }
 
-// EdgeOutage goes from a controller to the other replicas of a shard while no edge of that shard reaches it.
-type EdgeOutage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EdgeOutage) Reset() {
-	*x = EdgeOutage{}
-	mi := &file_planning_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EdgeOutage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EdgeOutage) ProtoMessage() {}
-
-func (x *EdgeOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_planning_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EdgeOutage.ProtoReflect.Descriptor instead.
-func (*EdgeOutage) Descriptor() ([]byte, []int) {
-	return file_planning_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *EdgeOutage) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
 var File_planning_proto protoreflect.FileDescriptor
 
 const file_planning_proto_rawDesc = "" +
@@ -1912,10 +1867,7 @@ const file_planning_proto_rawDesc = "" +
 	"\toldest_ms\x18\x01 \x01(\x03R\boldestMs\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.steer.PopStateR\x05state\x12#\n" +
 	"\rcapacity_kbps\x18\x05 \x01(\x02R\fcapacityKbps\x12.\n" +
-	"\baudience\x18\x06 \x01(\v2\x12.steer.PopAudienceR\baudienceJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\"\n" +
-	"\n" +
-	"EdgeOutage\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard*\xd9\x01\n" +
+	"\baudience\x18\x06 \x01(\v2\x12.steer.PopAudienceR\baudienceJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05*\xd9\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_STEADY\x10\x01\x12\x14\n" +
@@ -1953,7 +1905,7 @@ func file_planning_proto_rawDescGZIP() []byte {
 }
 
 var file_planning_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_planning_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_planning_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_planning_proto_goTypes = []any{
 	(Reason)(0),            // 0: steer.Reason
 	(Limit)(0),             // 1: steer.Limit
@@ -1975,7 +1927,6 @@ var file_planning_proto_goTypes = []any{
 	(*CapacityShares)(nil), // 17: steer.CapacityShares
 	(*PopObservation)(nil), // 18: steer.PopObservation
 	(*PopSignal)(nil),      // 19: steer.PopSignal
-	(*EdgeOutage)(nil),     // 20: steer.EdgeOutage
 }
 var file_planning_proto_depIdxs = []int32{
 	0,  // 0: steer.Explanation.reason:type_name -> steer.Reason
@@ -2008,7 +1959,7 @@ func file_planning_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_planning_proto_rawDesc), len(file_planning_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

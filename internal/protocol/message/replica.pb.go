@@ -339,9 +339,11 @@ type GroupMessage struct {
 	//	*GroupMessage_Answer
 	//	*GroupMessage_SegmentRequest
 	//	*GroupMessage_SegmentChunk
-	Body          isGroupMessage_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body isGroupMessage_Body `protobuf_oneof:"body"`
+	// unreachable_count is the number of the group's clients from which the sender has received nothing recently.
+	UnreachableCount uint32 `protobuf:"varint,10,opt,name=unreachable_count,json=unreachableCount,proto3" json:"unreachable_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupMessage) Reset() {
@@ -452,6 +454,13 @@ func (x *GroupMessage) GetSegmentChunk() *SegmentChunk {
 		}
 	}
 	return nil
+}
+
+func (x *GroupMessage) GetUnreachableCount() uint32 {
+	if x != nil {
+		return x.UnreachableCount
+	}
+	return 0
 }
 
 type isGroupMessage_Body interface {
@@ -1247,7 +1256,7 @@ const file_replica_proto_rawDesc = "" +
 	"leaderLoad\x12\x1c\n" +
 	"\tresigning\x18\x03 \x01(\bR\tresigning\x12\x1c\n" +
 	"\n" +
-	"sent_at_ms\x18\x04 \x01(\x03R\bsentAtMs\"\xf8\x02\n" +
+	"sent_at_ms\x18\x04 \x01(\x03R\bsentAtMs\"\xa5\x03\n" +
 	"\fGroupMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1e\n" +
 	"\n" +
@@ -1259,7 +1268,9 @@ const file_replica_proto_rawDesc = "" +
 	"\x05probe\x18\x06 \x01(\v2\x14.steer.RecoveryProbeH\x00R\x05probe\x12/\n" +
 	"\x06answer\x18\a \x01(\v2\x15.steer.RecoveryAnswerH\x00R\x06answer\x12@\n" +
 	"\x0fsegment_request\x18\b \x01(\v2\x15.steer.SegmentRequestH\x00R\x0esegmentRequest\x12:\n" +
-	"\rsegment_chunk\x18\t \x01(\v2\x13.steer.SegmentChunkH\x00R\fsegmentChunkB\x06\n" +
+	"\rsegment_chunk\x18\t \x01(\v2\x13.steer.SegmentChunkH\x00R\fsegmentChunk\x12+\n" +
+	"\x11unreachable_count\x18\n" +
+	" \x01(\rR\x10unreachableCountB\x06\n" +
 	"\x04body\"\xa9\x01\n" +
 	"\rRecoveryProbe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +

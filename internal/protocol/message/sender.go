@@ -17,8 +17,6 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 		return sender == config.RoleAggregator
 	case *Batch, *SummaryRequest, *CapacityBids, *SpendBid, *Credit, *SliceRequest:
 		return sender == config.RoleController
-	case *EdgeOutage:
-		return sender == config.RoleController && receiver == config.RoleController
 	case *TokenGrants, *CapacityShares, *MeterReadings, *SharePriorities:
 		return sender == config.RolePopAgent
 	case *AgentHeartbeat, *AgentSnapshot, *AgentReceipt, *AgentClaim, *AgentClaimReply:

@@ -30,16 +30,6 @@ func (h *Host) PostponeBalancing(id GroupID, duration clock.Millis) {
 	}
 }
 
-// TransferLeadership offers a group that this host leads to member, and reports whether that can lead it.
-func (h *Host) TransferLeadership(id GroupID, member topology.NodeID) bool {
-	g := h.findGroup(id)
-	if g == nil || !g.isLeader() || !g.canLead(member) {
-		return false
-	}
-	g.transferLeadership(member)
-	return true
-}
-
 func (g *group) getLeaderLoad() int64 { return max(1, g.leaderLoad) }
 
 func (h *Host) sumLeaderLoad() (load int64) {
@@ -71,7 +61,7 @@ func (g *group) selectSuccessor() (successor topology.NodeID) {
 		return ""
 	}
 	for _, name := range g.selectOthers(g.getDesiredMembers()) {
-		if h.uptime >= g.getPeer(name).responsiveSince+balanceDelay && g.canLead(name) &&
+		if h.uptime >= g.getPeer(name).responsiveSince+balanceDelay && g.canLead(name) && g.getPeer(name).unreachableCount <= g.unreachableCount &&
 			(successor == "" || h.peers[name].leaderLoad < h.peers[successor].leaderLoad) {
 			successor = name
 		}

@@ -38,6 +38,9 @@ type group struct {
 	leaderLoad int64
 	// balanceFrom is the uptime until which PostponeBalancing keeps the leadership on this host.
 	balanceFrom clock.Millis
+	// unreachableCount is the value of SetUnreachableCount. isolatedSince is the uptime since which a member has a lower one, or 0.
+	unreachableCount uint32
+	isolatedSince    clock.Millis
 
 	recovery *recovery
 	raft     *raft.RawNode
@@ -69,6 +72,8 @@ type peer struct {
 	probeIncarnation uint64
 	// The peer's Raft messages have had no long gap from responsiveSince to responsiveUntil.
 	responsiveSince, responsiveUntil clock.Millis
+	// unreachableCount is that of its last message.
+	unreachableCount uint32
 }
 
 func newGroup(h *Host, id GroupID) *group {
@@ -137,11 +142,13 @@ func (g *group) send(to topology.NodeID, outgoing *message.GroupMessage) {
 	outgoing.Group = uint32(g.id)
 	outgoing.Generation = g.generation
 	outgoing.Round = g.round
+	outgoing.UnreachableCount = g.unreachableCount
 	g.host.outbox.add(to, outgoing)
 }
 
 func (g *group) receive(from topology.NodeID, received *message.GroupMessage) {
 	g.observeGeneration(from, received.Generation)
+	g.getPeer(from).unreachableCount = received.UnreachableCount
 	switch body := received.Body.(type) {
 	case *message.GroupMessage_Raft:
 		g.checkRetiredLog()

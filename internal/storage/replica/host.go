@@ -203,6 +203,7 @@ func (h *Host) Tick(now clock.Millis) {
 		}
 		for _, g := range h.groups {
 			g.tick(isBeat)
+			g.checkIsolation()
 		}
 		h.activateDownloads()
 		h.checkStore()
