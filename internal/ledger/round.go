@@ -186,6 +186,10 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 	s.usage = m.sumUsage()
 	l.recordSample(now, reported)
 	a.countFloors(now, reported, l.arrivals, findSilentLengths(state, now, clock.Millis(l.terms.IdleLengthMs)), &s.usage)
+	if state.model.FollowsGroups {
+		// A fall may be a cut of the groups' ceilings, and another cut makes room for the players that return from a pause.
+		a.ManifestPeak.Reset()
+	}
 	a.countManifests(now, reported, s.usage.unseenRate, l.sumRecentManifests())
 	s.audienceRate = a.floorRate + a.manifestRate
 	l.arrivals = &message.ArrivalSums{}

@@ -4,6 +4,7 @@ package spending
 
 import (
 	"cmp"
+	"slices"
 
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
@@ -75,6 +76,9 @@ type CostModel struct {
 	ExpectedViewerCount int
 	// StandardFloorRate is the floor of a player with a token bucket, on the first channel at FallbackPrice.
 	StandardFloorRate money.Rate
+	// FollowsGroups means that a gate or shared playlists limit the players without the module on every PoP, so that their manifests
+	// need not. The worst case disregards shared playlists.
+	FollowsGroups bool
 	// CheapestPop has the lowest price.
 	CheapestPop topology.PopID
 }
@@ -112,6 +116,9 @@ func NewCostModel(t *topology.Topology) *CostModel {
 		}
 		m.addPop(t, topology.PopID(id))
 	}
+	isShared := func(provider config.Provider) bool { return provider.SharedPlaylists }
+	isUnlimited := func(pop topology.Pop) bool { return pop.Gate == "" && !pop.HasSharedPlaylists }
+	m.FollowsGroups = slices.ContainsFunc(t.Deployment.Providers, isShared) && !slices.ContainsFunc(t.Pops, isUnlimited) && !t.Deployment.Budget.ReservesWorstCase
 	m.RegionPrices = make([]FallbackPrices, len(t.Regions))
 	for index, region := range t.Regions {
 		for _, id := range region.Pops {
@@ -196,7 +203,7 @@ func (m *CostModel) computeManifestKbps(channel *topology.Channel, rung int) int
 // ComputeLastingRate returns what the player of report spends on pop without any credit: its floor, or the top of its manifest.
 func (m *CostModel) ComputeLastingRate(report *player.Report, pop topology.PopID) money.Rate {
 	if m.IsUnbounded(report.Kind, pop) {
-		return m.ComputeManifestRate(report.Channel, pop, m.FindTopRung(report))
+		return m.ComputeManifestRate(report.Channel, pop, m.FindListedRung(report))
 	}
 	return m.ComputeFloorRate(report, pop)
 }
@@ -223,6 +230,14 @@ func (m *CostModel) FindTopRung(report *player.Report) int {
 		return len(channel.Ladder) - 1
 	}
 	return FindChargedRung(channel.Ladder, uint32(report.MaxKbps))
+}
+
+// FindListedRung returns FindTopRung, or the lower ceiling of the session's group. That can rise, so it is no worst case.
+func (m *CostModel) FindListedRung(report *player.Report) int {
+	if report.GroupKbps == 0 || m.Topology.Deployment.Budget.ReservesWorstCase {
+		return m.FindTopRung(report)
+	}
+	return min(m.FindTopRung(report), m.Topology.Channels[report.Channel].Ladder.FindRung(uint32(report.GroupKbps)))
 }
 
 // FindChargedRung returns the lowest rung that is at least kbps, or else the highest. A grant or a manifest can name a
