@@ -65,24 +65,24 @@ func (c *catalog) appendPriority(body []byte, p *polling.Poll, used pathway) []b
 	return body
 }
 
-// appendPrevious appends the pathway from which a module player has just been moved, unless its floor costs more there.
+// appendPrevious appends the pathway from which a module player has just been moved, if its floor pays for that.
 func (c *catalog) appendPrevious(body []byte, p *polling.Poll) []byte {
 	pops := c.topology.Pops
 	previous, listed := p.State.PreviousPath, p.Pathways.List()
 	hasMoved := p.RepliedAt-p.State.MovedAt < promise.IdleTimeoutMs && int(previous) < len(pops) && len(listed) > 0 && previous != listed[0]
-	if hasMoved && pops[previous].Price <= pops[listed[0]].Price {
+	if hasMoved && c.topology.IsFloorPaid(listed[0], previous) {
 		body = append(append(body, `,"X-PREVIOUS":`...), c.quotedPopNames[previous]...)
 	}
 	return body
 }
 
 // appendFallbacks appends the listed pathways that a module player may take while it reaches no edge: their gates count
-// its arrival, and they cost no more than its present one.
+// its arrival, and its floor pays for them.
 func (c *catalog) appendFallbacks(body []byte, p *polling.Poll) []byte {
 	body = append(body, `,"X-FALLBACKS":[`...)
 	pops := p.Pathways.List()
 	for _, id := range pops {
-		if pop := &c.topology.Pops[id]; pop.Gate == config.GateSelfRun && pop.Price <= c.topology.Pops[pops[0]].Price {
+		if c.topology.Pops[id].Gate == config.GateSelfRun && c.topology.IsFloorPaid(pops[0], id) {
 			body = append(append(body, c.quotedPopNames[id]...), ',')
 		}
 	}
@@ -91,6 +91,6 @@ func (c *catalog) appendFallbacks(body []byte, p *polling.Poll) []byte {
 
 // arePathwaysPaid reports whether the floor of the module player of p pays for each listed pathway.
 func (c *catalog) arePathwaysPaid(p *polling.Poll) bool {
-	pops, paidPop := c.topology.Pops, p.State.PricedPath
-	return paidPop != topology.NoPop && !slices.ContainsFunc(p.Pathways.List(), func(id topology.PopID) bool { return pops[id].Price > pops[paidPop].Price })
+	isUnpaid := func(id topology.PopID) bool { return p.State.IsUnpaidAt(c.topology, id) }
+	return p.State.PricedPath != topology.NoPop && !slices.ContainsFunc(p.Pathways.List(), isUnpaid)
 }

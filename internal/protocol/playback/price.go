@@ -2,7 +2,7 @@ package playback
 
 import "kiwara.example/steer/internal/config/topology"
 
-// IsUnpaidAt reports whether pop costs more than the PoP at whose price the state's floor is reserved.
+// IsUnpaidAt reports whether the floor that is reserved for the state does not pay for pop.
 func (s *State) IsUnpaidAt(t *topology.Topology, pop topology.PopID) bool {
-	return int(s.PricedPath) < len(t.Pops) && t.Pops[s.PricedPath].Price < t.Pops[pop].Price
+	return int(s.PricedPath) < len(t.Pops) && !t.IsFloorPaid(s.PricedPath, pop)
 }

@@ -46,7 +46,7 @@ type FallbackPrices struct {
 }
 
 func (p *FallbackPrices) addPop(t *topology.Topology, id topology.PopID) {
-	if pop := &t.Pops[id]; !pop.Premium && !t.Deployment.Pops[id].Retired {
+	if pop := &t.Pops[id]; t.IsFallback(id) {
 		p.FallbackPrice = max(p.FallbackPrice, pop.Price)
 		if pop.Gate == "" {
 			p.UngatedFallbackPrice = max(p.UngatedFallbackPrice, pop.Price)
@@ -158,14 +158,6 @@ func (m *CostModel) IsGatePolling(pop topology.PopID) bool {
 	return m.Topology.Pops[pop].Gate == config.GateEdgeCompute
 }
 
-// FindFloorPrice returns the highest price that the player of report can pay unasked from pop.
-func (m *CostModel) FindFloorPrice(report *player.Report, pop topology.PopID) money.Price {
-	if report.Kind == player.Module {
-		return m.Topology.Pops[pop].Price
-	}
-	return max(m.Topology.Pops[pop].Price, m.RegionPrices[report.Cohort.Region()].FallbackPrice)
-}
-
 // ComputeFloorRate returns the most that the player of report can spend on pop and its fallbacks once its grant has run out, if
 // a module or a gate limits it.
 func (m *CostModel) ComputeFloorRate(report *player.Report, pop topology.PopID) money.Rate {
@@ -174,14 +166,14 @@ func (m *CostModel) ComputeFloorRate(report *player.Report, pop topology.PopID) 
 	if report.Flags&player.NoBucket != 0 {
 		kbps = ComputeRetryKbps(channel)
 	}
-	price := m.FindFloorPrice(report, pop)
+	price := max(m.Topology.Pops[pop].Price, m.RegionPrices[report.Cohort.Region()].FallbackPrice)
 	if report.Kind != player.Module {
 		return price.RateAt(kbps)
 	}
-	// A module pays for its manifests without a gate. Its move to such a standard PoP that costs no more needs no seat.
+	// A module pays for its manifests without a gate. Its move to such a standard PoP needs no seat.
 	ungatedPrice := price
 	if m.Topology.Pops[pop].Gate != "" {
-		ungatedPrice = min(price, m.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice)
+		ungatedPrice = m.RegionPrices[report.Cohort.Region()].UngatedFallbackPrice
 	}
 	return max(price.RateAt(kbps), ungatedPrice.RateAt(kbps+channel.ReloadBilledKbps))
 }

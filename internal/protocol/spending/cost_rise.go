@@ -27,7 +27,7 @@ func (m *CostModel) ComputeRise(next *CostModel) CostRise {
 	for id, prices := range m.RegionPrices {
 		var repriced money.Price
 		for _, pop := range m.Topology.Regions[id].Pops {
-			if !m.Topology.Pops[pop].Premium && !m.Topology.Deployment.Pops[pop].Retired {
+			if m.Topology.IsFallback(pop) {
 				repriced = max(repriced, next.Topology.Pops[pop].Price)
 			}
 		}
