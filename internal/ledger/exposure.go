@@ -49,8 +49,7 @@ func (l *Ledger) CheckAudienceRise(now clock.Millis, next *settings.Settings) er
 		exposedRate = max(exposedRate, a.sumSilentGatedRate(now, s.reported).Scale(topFactor-1))
 	}
 	priceFactor, floorFactor := weighRise(&rise, s.reported)
-	gatedRate := a.floorRate.Scale(getGatedShare(s.reported))
-	isRise := exposedRate+a.floorRate.Scale(rise.Floor-1)+gatedRate.Scale(rise.AddedFallback-1)+a.manifestRate.Scale(rise.Manifest-1) > 0
+	isRise := exposedRate+a.floorRate.Scale(rise.Floor*rise.AddedFallback-1)+a.manifestRate.Scale(rise.Manifest-1) > 0
 	addedRate := a.floorRate.Scale(floorFactor-priceFactor) + (a.manifestRate.Scale(rise.Manifest-1) + exposedRate).Scale(priceFactor)
 	windows := next.Topology.Windows
 	for window := windows.WindowAt(now); isRise && window <= windows.WindowAt(now)+1; window++ {
@@ -86,7 +85,7 @@ func weighRise(rise *spending.CostRise, reported *message.Audience) (priceFactor
 	if rate > 0 {
 		priceFactor = risenRate / rate
 	}
-	return priceFactor, rise.Floor * (priceFactor + getGatedShare(reported)*max(0, rise.Fallback-priceFactor))
+	return priceFactor, rise.Floor * max(priceFactor, rise.Fallback)
 }
 
 // applyRises converts the audience to the costs of the current settings. The rise of the floors that report is an arrival, so it counts

@@ -139,8 +139,7 @@ func (m *meter) shiftUnseen() {
 			stopped = append(stopped, &pop.usage)
 			stoppedRate += getMovableRate(&pop.usage)
 		}
-		isFallback := !m.model.Topology.Pops[id].Premium && !m.model.Topology.Deployment.Pops[id].Retired
-		if isFallback && (latest == nil || pop.getReadAt() < latest.getReadAt()) {
+		if m.model.Topology.IsFallback(topology.PopID(id)) && (latest == nil || pop.getReadAt() < latest.getReadAt()) {
 			latest = pop
 		}
 	}

@@ -52,7 +52,8 @@ func (f *fixture) offer(slice *message.Slice) {
 
 func (f *fixture) buildRequest(incarnation uint64, lacking spending.Schedule, neededSeatRate money.Rate) *message.CreditRequest {
 	return &message.CreditRequest{
-		Incarnation: incarnation, SentAtMs: int64(f.now), Lacking: lacking.Encode(), Audience: &message.Audience{EdgeCount: 1, NeededSeatRate: int64(neededSeatRate)},
+		Incarnation: incarnation, SentAtMs: int64(f.now), AcceptedRequestMs: int64(f.now) - 1,
+		Lacking: lacking.Encode(), Audience: &message.Audience{EdgeCount: 1, NeededSeatRate: int64(neededSeatRate)},
 	}
 }
 
@@ -134,6 +135,18 @@ func (f *fixture) failSale(fault int) {
 		f.state = escrow.Apply(f.state, record)
 	}
 	f.electLeader()
+}
+
+func TestEdgeThatGetsNoRepliesBuysOnce(t *testing.T) {
+	f := newFixture()
+	for range 10 {
+		request := f.buildRequest(2, spending.NewConstant(100), 0)
+		request.AcceptedRequestMs = 0
+		f.RecordRequest(f.now, "edge-2", request)
+		if replies := f.sell(); len(replies) != 1 || spending.DecodeSchedule(f.state.Allocated).RateAt(f.now) != 100 {
+			t.Fatalf("the replies are %v and the state is %v, expected the reply of one sale of 100", replies, f.state)
+		}
+	}
 }
 
 func TestReplyFollowsTheCommitAndIsSentOnce(t *testing.T) {

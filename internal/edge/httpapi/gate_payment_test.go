@@ -42,6 +42,12 @@ func TestGateRefusesAnUnpaidFailoverToACostlierPop(t *testing.T) {
 	v.expectCeiling("cdn-premium", "", 200)
 }
 
+func TestGateAdmitsAFailoverToACostlierStandardPop(t *testing.T) {
+	f := newFixture(t)
+	f.edge.topology.Pops[popB].Price *= 2
+	expectEqual(t, "refusal", f.startPlaying(popA).getGrant("cdn-b", "").Flags&gate.AwaitsPayment, 0)
+}
+
 func TestRenewalPaysForThePassiveFailoverToACostlierPop(t *testing.T) {
 	v := newFixture(t).join()
 	*v.now += interval

@@ -27,9 +27,10 @@ func TestModuleLearnsOfShadowMode(t *testing.T) {
 	expectEqual(t, "X-MODE", reply["X-MODE"], "shadow")
 }
 
-func TestModuleInShadowModeAsksBeforeItTakesACostlierPop(t *testing.T) {
+func TestModuleInShadowModeAsksBeforeItTakesAPremiumPop(t *testing.T) {
 	f := startFixture(t, new(startTime), false, "steering: {mode: shadow}")
 	f.edge.topology.Pops[popB].Price *= 2
+	f.edge.topology.Pops[popB].Premium = true
 	for pop, expectsShadow := range map[topology.PopID]bool{popA: false, popB: true} {
 		v := f.startPlaying(pop)
 		reply := decodeResponse[map[string]any](t, v.send(http.MethodGet, v.reloadURI+"&module=1", ""), http.StatusOK)

@@ -25,7 +25,7 @@ func TestSparePathwayReturnsAPlayerToABannedPop(t *testing.T) {
 	expectPriority("cdn-a", "cdn-a cdn-b cdn-a.spare")
 }
 
-func TestModuleFallbacksHaveAnAdmissionGateAndNoHigherPrice(t *testing.T) {
+func TestModuleFallbacksHaveAnAdmissionGateAndAPaidFloor(t *testing.T) {
 	current := newFixture(t).server.getCatalog()
 	var poll polling.Poll
 	poll.Pathways.Add(popA)
@@ -41,6 +41,8 @@ func TestModuleFallbacksHaveAnAdmissionGateAndNoHigherPrice(t *testing.T) {
 	pops[popB].Gate = config.GateSelfRun
 	expectFallbacks(`["cdn-a","cdn-b"]`)
 	pops[popB].Price++
+	expectFallbacks(`["cdn-a","cdn-b"]`)
+	pops[popB].Premium = true
 	expectFallbacks(`["cdn-a"]`)
 }
 
@@ -51,7 +53,8 @@ func TestMoveNamesThePreviousPathwayUnlessThatCostsMore(t *testing.T) {
 	poll.State.PreviousPath = popA
 	expectEqual(t, "member", string(current.appendPrevious(nil, &poll)), `,"X-PREVIOUS":"cdn-a"`)
 	current.topology.Pops[popA].Price++
-	expectEqual(t, "member for a costlier PoP", string(current.appendPrevious(nil, &poll)), "")
+	current.topology.Pops[popA].Premium = true
+	expectEqual(t, "member for a costlier premium PoP", string(current.appendPrevious(nil, &poll)), "")
 }
 
 func TestPlayerStaysOnTheRelativePathwayUntilItIsMoved(t *testing.T) {

@@ -30,7 +30,8 @@ func TestAdmissionWithoutAGrantChecksChannelRegionAndPrice(t *testing.T) {
 	topo := current.Topology
 	topo.Regions[0].Pops = []topology.PopID{0, 1, 3}
 	topo.Pops[1].Price = topo.Pops[0].Price + 1
-	topo.Pops[3].Price = topo.Pops[0].Price
+	topo.Pops[1].Premium = true
+	topo.Pops[3].Price, topo.Pops[3].Premium = topo.Pops[0].Price+1, false
 	handler := newAdmissionHandler(admissionOptions{
 		Do: func(action func(clock.Millis, Agent)) { action(now, unlimitedAgent{}) }, Secrets: fixedSecrets{},
 		GetSettings: func() *settings.Settings { return current },
@@ -41,10 +42,10 @@ func TestAdmissionWithoutAGrantChecksChannelRegionAndPrice(t *testing.T) {
 		name, channel       string
 		pop, expectedStatus int
 	}{
-		{"failover at the same price", own, 3, http.StatusNoContent},
+		{"failover to a costlier standard PoP", own, 3, http.StatusNoContent},
 		{"another channel", "other", 0, http.StatusForbidden},
 		{"a PoP of another region", own, 2, http.StatusForbidden},
-		{"a costlier PoP", own, 1, http.StatusTooManyRequests},
+		{"a costlier premium PoP", own, 1, http.StatusTooManyRequests},
 	} {
 		response := httptest.NewRecorder()
 		query := "?grant=&pop=" + topo.Pops[test.pop].Name + "&token=" + token + "&channel=" + test.channel
