@@ -19,6 +19,8 @@ const (
 	unexplainedFloorFactor = 1.5
 	// pauseLength is the period of the peak of the manifests. It is held for one to two periods, which outlasts a half-time break.
 	pauseLength = 15 * clock.Minute
+	// meanLength averages out the sizes of the segments.
+	meanLength = 3 * clock.Minute
 	// departureMemory is the time constant of the departure rate. Until it is measured, sessions last defaultSessionLength, as if
 	// priorDepartureCount departures had shown that.
 	departureMemory      = 20 * clock.Minute
@@ -36,6 +38,9 @@ type audience struct {
 	*message.AudienceEstimate
 	// floorRate and manifestRate are the results of the last update. measuredRate is the latter without the paused players and the margin.
 	floorRate, manifestRate, measuredRate money.Rate
+	// meanRate is measuredRate without the noise of the segments' sizes. lastArrivalsRate is ManifestRate at the last update.
+	meanRate         money.Rate
+	lastArrivalsRate float64
 	// overheadRate is that of the last update. playingRate is its rise while silent floors were held.
 	overheadRate, playingRate money.Rate
 	// unseenCount is the viewers that only the meters show.
@@ -171,9 +176,14 @@ func getGatedShare(reported *message.Audience) float64 {
 
 // countManifests sets manifestRate from the reports, and from unseenRate, which only the meters show. A fall beyond the usual departures
 // counts as a pause. arrivedRate is the recent joiners, which may be in neither.
-func (a *audience) countManifests(now clock.Millis, reported *message.Audience, unseenRate, arrivedRate money.Rate) {
+func (a *audience) countManifests(now, elapsed clock.Millis, reported *message.Audience, unseenRate, arrivedRate money.Rate) {
 	a.measuredRate = money.Rate(reported.ManifestRate) + unseenRate
-	peakRate := money.Rate(updatePeak(a.ManifestPeak, now, pauseLength, int64(min(a.measuredRate, money.Rate(a.ManifestRate)))))
+	// A run of large segments must not count as the level to which a pause returns.
+	growthRate := money.Rate(max(0, a.ManifestRate-a.lastArrivalsRate))
+	a.lastArrivalsRate = a.ManifestRate
+	a.meanRate = min(a.meanRate+growthRate, max(a.meanRate, a.measuredRate))
+	a.meanRate += (a.measuredRate - a.meanRate).Scale(1 - math.Exp(-float64(elapsed)/float64(meanLength)))
+	peakRate := money.Rate(updatePeak(a.ManifestPeak, now, pauseLength, int64(min(a.meanRate, money.Rate(a.ManifestRate)))))
 	a.manifestRate = max(a.measuredRate, min(max(peakRate, a.measuredRate+arrivedRate), money.Rate(a.ManifestRate)))
 	a.manifestRate += min(a.manifestRate, money.Rate(a.ManifestRate)).Scale(manifestMargin - 1)
 	a.unseenCount = numeric.DivideOrZero(min(float64(unseenRate), a.ManifestRate)*a.ManifestCount, a.ManifestRate)

@@ -110,7 +110,7 @@ func (l *leadership) computeViewerRate(model *spending.CostModel, affordableRate
 	forecastCount = max(1, forecastCount, expectedCount)
 	shareRate := targetManifestShare * float64(affordableRate) / forecastCount
 	if !model.FollowsGroups {
-		excessRate := max(0, float64(a.measuredRate)-taperShare*shareRate*(float64(reported.ManifestCount)+a.unseenCount))
+		excessRate := max(0, float64(min(a.meanRate, a.measuredRate))-taperShare*shareRate*(float64(reported.ManifestCount)+a.unseenCount))
 		shareRate -= excessRate / max(forecastCount-viewerCount, forecastCount/4)
 	}
 	return money.Rate(max(0, shareRate) * min(max((fullShare-reservedShare)/(fullShare-taperShare), 0), 1))

@@ -190,7 +190,7 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 		// A fall may be a cut of the groups' ceilings, and another cut makes room for the players that return from a pause.
 		a.ManifestPeak.Reset()
 	}
-	a.countManifests(now, reported, s.usage.unseenRate, l.sumRecentManifests())
+	a.countManifests(now, elapsed, reported, s.usage.unseenRate, l.sumRecentManifests())
 	s.audienceRate = a.floorRate + a.manifestRate
 	l.arrivals = &message.ArrivalSums{}
 	l.settlement = s
