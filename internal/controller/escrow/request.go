@@ -41,9 +41,11 @@ func (s *Seller) RequestSlice(now clock.Millis, model *spending.CostModel) {
 			request.UnreportedRate += b.request.PoolRate
 			request.UnreportedSeatRate += audience.SeatRate + int64(b.soldSeatRate)
 		} else if !b.areSeatsSettled {
-			// Its seats have expired. If it is only cut off, joiners have taken them.
-			s.arrivals.OpenBatch().FloorRate += audience.SeatRate + int64(b.soldSeatRate)
+			// Its seats have expired. Without a successor it may be only cut off, and joiners may have taken them.
 			b.areSeatsSettled = true
+			if !slices.ContainsFunc(s.buyers, func(other *buyer) bool { return other.edge == b.edge && other.request.SentAtMs > b.request.SentAtMs }) {
+				s.arrivals.OpenBatch().FloorRate += audience.SeatRate + int64(b.soldSeatRate)
+			}
 		}
 	}
 	request.Needed = needed.Coarsen(now).Encode()

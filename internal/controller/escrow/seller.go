@@ -48,7 +48,7 @@ type buyer struct {
 	edge       topology.NodeID
 	request    *message.CreditRequest
 	isAnswered bool
-	// areSeatsSettled means that the seats of request have been reported as arrivals.
+	// areSeatsSettled means that the seats of request have expired.
 	areSeatsSettled bool
 	// credit is the last reply, or nil. unmet is what it lacked, and soldSeatRate the seats that it had.
 	credit       *message.Credit
