@@ -52,11 +52,7 @@ func (f *fixture) offer(slice *message.Slice) {
 
 func (f *fixture) buildRequest(incarnation uint64, lacking spending.Schedule, neededSeatRate money.Rate) *message.CreditRequest {
 	return &message.CreditRequest{
-<<<<<<< HEAD
-		Incarnation: incarnation, SentAtMs: int64(f.now), AcceptedRequestMs: int64(f.now) - 1,
-=======
 		Incarnation: incarnation, SentAtMs: int64(f.now), AcceptedRequestMs: int64(f.now - 1),
->>>>>>> credit
 		Lacking: lacking.Encode(), Audience: &message.Audience{EdgeCount: 1, NeededSeatRate: int64(neededSeatRate)},
 	}
 }
