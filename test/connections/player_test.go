@@ -206,8 +206,8 @@ func (v *viewer) takeReply(reply *client.Reply, latency time.Duration) {
 }
 
 func (v *viewer) runSocket(deadline time.Time) error {
-	socket, err := v.connection.OpenSocket(v.query, deadline)
-	if err != nil {
+	socket := v.connection
+	if err := socket.OpenSocket(v.query, deadline); err != nil {
 		return err
 	}
 	var report client.Report
@@ -217,15 +217,15 @@ func (v *viewer) runSocket(deadline time.Time) error {
 		report.Number++
 		report.ElapsedMs = sentAt.Sub(takenAt).Milliseconds()
 		report.Pathway = v.pathway
-		report.CMCD = client.FormatCMCD(v.measure())
+		report.CMCD = client.AppendCMCD(nil, v.measure())
 		if err := socket.SendReport(report); err != nil {
 			return err
 		}
 		v.updateSample(func(s *sample) { s.SuccessCount++ })
-		// A directive is one TLS record, so the deadline never interrupts a frame.
 		_ = socket.SetReadDeadline(sentAt.Add(v.interval))
 		for {
-			reply, err := socket.ReadDirective()
+			reply := &client.Reply{}
+			err := socket.ReadDirective(reply)
 			if errors.Is(err, os.ErrDeadlineExceeded) {
 				break
 			}

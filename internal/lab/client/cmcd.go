@@ -8,15 +8,15 @@ import (
 	"kiwara.example/steer/internal/protocol/player"
 )
 
-// FormatCMCD returns the dictionary in which the browser module reports m. m.Flags may have player.Resuming.
-func FormatCMCD(m *polling.Measurement) []byte {
+// AppendCMCD appends the dictionary in which the browser module reports m. m.Flags may have player.Resuming.
+func AppendCMCD(text []byte, m *polling.Measurement) []byte {
 	state := "p"
 	if m.Flags&player.Stalled != 0 {
 		state = "r"
 	} else if m.Flags&player.Starting != 0 {
 		state = "s"
 	}
-	text := append(make([]byte, 0, 192), "v=2"...)
+	text = append(text, "v=2"...)
 	if m.HasState {
 		text = append(append(text, ",sta="...), state...)
 	}

@@ -1,12 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/valyala/fastjson"
 )
 
 // ErrInvalidReply marks a reply that breaks the protocol. Any other error is a failure of the connection.
@@ -36,38 +35,61 @@ type GrantStep struct {
 	UntilMs          int64
 }
 
-var parsers fastjson.ParserPool
-
-// ParseReply decodes and checks body. A member of the wrong type counts as missing.
-func ParseReply(body []byte) (*Reply, error) {
-	parser := parsers.Get()
-	defer parsers.Put(parser)
-	object, err := parser.ParseBytes(body)
-	reply := decodeReply(object)
-	if err == nil {
-		// The parser accepts some malformed strings and numbers.
-		err = errors.Join(fastjson.ValidateBytes(body), reply.validate())
+// Parse decodes and checks body. It reuses the slices of r.
+func (r *Reply) Parse(body []byte) error {
+	*r = Reply{Pathways: r.Pathways[:0], Grant: r.Grant[:0]}
+	s := &jsonScanner{rest: string(body)}
+	s.readObject(func(name string) { r.readMember(s, name) })
+	s.requireEnd()
+	if err := cmp.Or(s.err, r.validate()); err != nil {
+		return fmt.Errorf("%w: %w in %.1000q", ErrInvalidReply, err, body)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w in %.1000q", ErrInvalidReply, err, body)
-	}
-	return reply, nil
+	return nil
 }
 
-func decodeReply(object *fastjson.Value) *Reply {
-	reply := &Reply{
-		Version: object.GetInt("VERSION"), TTLSeconds: object.GetInt("TTL"), IsAdmitted: object.GetBool("X-ADMITTED"),
-		CeilingKbps: object.GetInt("X-CEILING-KBPS"), CeilingHoldMs: object.GetInt64("X-CEILING-HOLD-MS"),
-		Sequence: uint32(object.GetUint("X-SEQUENCE")), ReportNumber: uint32(object.GetUint("X-REPORT")), DeadlineMs: object.GetInt64("X-DEADLINE-MS"),
+func (r *Reply) readMember(s *jsonScanner, name string) {
+	switch name {
+	case "VERSION":
+		r.Version = int(s.readInteger())
+	case "TTL":
+		r.TTLSeconds = int(s.readInteger())
+	case "RELOAD-URI":
+		r.Origin, r.State, _ = strings.Cut(s.readString(), "/v1/steer?state=")
+	case "PATHWAY-PRIORITY":
+		s.readArray(func() { r.Pathways = append(r.Pathways, s.readString()) })
+	case "X-CEILING-KBPS":
+		r.CeilingKbps = int(s.readInteger())
+	case "X-CEILING-HOLD-MS":
+		r.CeilingHoldMs = s.readInteger()
+	case "X-GRANT":
+		s.readArray(func() { r.Grant = append(r.Grant, readGrantStep(s)) })
+	case "X-ADMITTED":
+		r.IsAdmitted = s.readLiteral() == "true"
+	case "X-SEQUENCE":
+		r.Sequence = uint32(s.readInteger())
+	case "X-REPORT":
+		r.ReportNumber = uint32(s.readInteger())
+	case "X-DEADLINE-MS":
+		r.DeadlineMs = s.readInteger()
+	default:
+		s.skipValue()
 	}
-	reply.Origin, reply.State, _ = strings.Cut(string(object.GetStringBytes("RELOAD-URI")), "/v1/steer?state=")
-	for _, name := range object.GetArray("PATHWAY-PRIORITY") {
-		reply.Pathways = append(reply.Pathways, string(name.GetStringBytes()))
-	}
-	for _, step := range object.GetArray("X-GRANT") {
-		reply.Grant = append(reply.Grant, GrantStep{step.GetInt("kbps"), step.GetInt("bucket_kbps"), step.GetInt64("until_ms")})
-	}
-	return reply
+}
+
+func readGrantStep(s *jsonScanner) (step GrantStep) {
+	s.readObject(func(name string) {
+		switch name {
+		case "kbps":
+			step.Kbps = int(s.readInteger())
+		case "bucket_kbps":
+			step.BucketKbps = int(s.readInteger())
+		case "until_ms":
+			step.UntilMs = s.readInteger()
+		default:
+			s.skipValue()
+		}
+	})
+	return step
 }
 
 func (r *Reply) validate() error {

@@ -2,10 +2,14 @@ package client
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/url"
+	"strconv"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -25,12 +29,6 @@ func (r *Reply) ComputeNextDeadline(sentAt, receivedAt time.Time) time.Time {
 	return receivedAt.Add(keepAliveTimeout)
 }
 
-// Socket is a module player's WebSocket. One goroutine may send while another reads.
-type Socket struct {
-	*Conn
-	receivedSequence uint32
-}
-
 // Report is one message of a module player.
 type Report struct {
 	Number uint32
@@ -43,32 +41,54 @@ type Report struct {
 }
 
 // OpenSocket upgrades c, by deadline, with the query of /v1/socket.
-func (c *Conn) OpenSocket(query string, deadline time.Time) (*Socket, error) {
+func (c *Conn) OpenSocket(query string, deadline time.Time) error {
 	_ = c.SetDeadline(deadline)
 	unread, _, err := ws.Dialer{}.Upgrade(c.Conn, &url.URL{Host: c.host, Path: "/v1/socket", RawQuery: query})
 	if status, isRefused := errors.AsType[ws.StatusError](err); isRefused {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidReply, status)
+		return fmt.Errorf("%w: %w", ErrInvalidReply, status)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if unread != nil {
-		return nil, fmt.Errorf("%w: a frame precedes the first report", ErrInvalidReply)
+		return fmt.Errorf("%w: a frame precedes the first report", ErrInvalidReply)
 	}
-	return &Socket{Conn: c}, c.SetDeadline(time.Time{})
+	return c.SetDeadline(time.Time{})
 }
 
 // SendReport writes report as one frame.
-func (s *Socket) SendReport(report Report) error {
-	text := fmt.Appendf(nil, "%d %d %d %s %s", report.Number, report.Sequence, max(0, report.ElapsedMs), report.Pathway, report.CMCD)
-	frame := bytes.NewBuffer(make([]byte, 0, ws.MaxHeaderSize+len(text)))
-	_ = ws.WriteFrame(frame, ws.MaskFrameInPlace(ws.NewTextFrame(text)))
-	_, err := s.Write(frame.Bytes())
+func (c *Conn) SendReport(report Report) error {
+	// A frame of a client has 2 bytes, a further 2 for a length above 125, and 4 of the mask.
+	const (
+		maxHeaderSize  = 8
+		finalTextFrame = 0x80 | byte(ws.OpText)
+		maskFlag       = 0x80
+		maxShortLength = 125
+	)
+	buffer := buffers.Get().(*messageBuffer)
+	defer buffers.Put(buffer)
+	frame := buffer[:maxHeaderSize]
+	for _, number := range [...]int64{int64(report.Number), int64(report.Sequence), max(0, report.ElapsedMs)} {
+		frame = append(strconv.AppendInt(frame, number, 10), ' ')
+	}
+	frame = append(append(append(frame, report.Pathway...), ' '), report.CMCD...)
+	text := frame[maxHeaderSize:]
+	binary.BigEndian.PutUint32(frame[4:], rand.Uint32())
+	ws.Cipher(text, [4]byte(frame[4:]), 0)
+	if len(text) <= maxShortLength {
+		frame = frame[2:]
+		frame[1] = maskFlag | byte(len(text))
+	} else {
+		frame[1] = maskFlag | (maxShortLength + 1)
+		binary.BigEndian.PutUint16(frame[2:], uint16(len(text)))
+	}
+	frame[0] = finalTextFrame
+	_, err := c.Write(frame)
 	return err
 }
 
 // HasDelivered reports whether ReadDirective has returned a directive.
-func (s *Socket) HasDelivered() bool { return s.receivedSequence > 0 }
+func (c *Conn) HasDelivered() bool { return c.directiveCount > 0 }
 
 // ReadFrame reads one frame of a server.
 func ReadFrame(reader io.Reader) (frame ws.Frame, err error) {
@@ -85,26 +105,33 @@ func ReadFrame(reader io.Reader) (frame ws.Frame, err error) {
 	return frame, err
 }
 
-// ReadDirective waits for the next directive. It returns io.EOF if the edge sends the player away.
-func (s *Socket) ReadDirective() (*Reply, error) {
-	frame, err := ReadFrame(s.reader)
-	if err != nil {
-		return nil, err
+// ReadDirective stores the next directive in reply. It returns io.EOF if the edge sends the player away.
+func (c *Conn) ReadDirective(reply *Reply) error { return c.readMessage(reply, (*Conn).parseFrame) }
+
+func (c *Conn) parseFrame(data []byte, reply *Reply) (size int, err error) {
+	reader := bytes.NewReader(data)
+	header, err := ws.ReadHeader(reader)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || header.Length > int64(reader.Len()) {
+		return 0, nil
 	}
-	if frame.Header.OpCode == ws.OpClose {
-		status, reason := ws.ParseCloseFrameData(frame.Payload)
+	if err = cmp.Or(err, ws.CheckHeader(header, ws.StateClientSide)); err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrInvalidReply, err)
+	}
+	size = len(data) - reader.Len() + int(header.Length)
+	payload := data[size-int(header.Length) : size]
+	if header.OpCode == ws.OpClose {
+		status, reason := ws.ParseCloseFrameData(payload)
 		if status == ws.StatusGoingAway {
-			return nil, io.EOF
+			return size, io.EOF
 		}
-		return nil, fmt.Errorf("%w: close status %d: %s", ErrInvalidReply, status, reason)
+		return size, fmt.Errorf("%w: close status %d: %s", ErrInvalidReply, status, reason)
 	}
-	reply, err := ParseReply(frame.Payload)
-	if err != nil {
-		return nil, err
+	if err := reply.Parse(payload); err != nil {
+		return size, err
 	}
-	s.receivedSequence++
-	if reply.Sequence != s.receivedSequence || reply.ReportNumber == 0 || reply.DeadlineMs <= 0 || len(reply.Grant) == 0 {
-		return nil, fmt.Errorf("%w: expected X-SEQUENCE %d, X-REPORT, X-DEADLINE-MS and X-GRANT in %q", ErrInvalidReply, s.receivedSequence, frame.Payload)
+	c.directiveCount++
+	if reply.Sequence != c.directiveCount || reply.ReportNumber == 0 || reply.DeadlineMs <= 0 || len(reply.Grant) == 0 {
+		return size, fmt.Errorf("%w: expected X-SEQUENCE %d, X-REPORT, X-DEADLINE-MS and X-GRANT in %q", ErrInvalidReply, c.directiveCount, payload)
 	}
-	return reply, nil
+	return size, nil
 }

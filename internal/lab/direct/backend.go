@@ -105,17 +105,17 @@ func (c *Client) newJoinAction(target *edgeTarget, address plant.ReturnAddress, 
 		return func() { go c.sendJoin(target, address, join, c.pollForPassivePlayer) }
 	}
 	v := c.findViewer(state.Session, address)
-	return func() { go v.sendPoll(target, address, join, plant.ReturnAddress.SendJoinReply) }
+	return func() { v.sendPoll(target, address, join, plant.ReturnAddress.SendJoinReply) }
 }
 
 // pollForPassivePlayer uses a shared connection, because the player has none.
 func (c *Client) pollForPassivePlayer(target *edgeTarget, poll *polling.Poll) error {
-	_, body, err := c.callEdge(target, c.backend, target.baseURL+httpapi.SteerPath+"?"+c.formatPollQuery(poll), nil, http.StatusOK)
+	_, body, err := c.callEdge(target, c.backend, target.baseURL+httpapi.SteerPath+"?"+string(c.appendPollQuery(nil, poll)), nil, http.StatusOK)
 	if err != nil {
 		return err
 	}
-	reply, err := client.ParseReply(body)
-	if err != nil {
+	reply := &client.Reply{}
+	if err := reply.Parse(body); err != nil {
 		return err
 	}
 	return c.convertReply(target, poll.State.Session, reply, 0, poll)
@@ -123,26 +123,23 @@ func (c *Client) pollForPassivePlayer(target *edgeTarget, poll *polling.Poll) er
 
 func (c *Client) sendJoin(target *edgeTarget, address plant.ReturnAddress, join *polling.Poll, exchange func(*edgeTarget, *polling.Poll) error) {
 	if err := exchange(target, join); err != nil {
-		c.failMessage(address, err)
+		c.runLocked(func() { c.failMessage(address, err) })
 		return
 	}
 	c.Enqueue(func() { address.SendJoinReply(join) })
 }
 
 // joinAsModule answers the report of a joiner from the session API.
-func (v *viewer) joinAsModule(target *edgeTarget, address plant.ReturnAddress, report *player.Report) {
-	c := v.client
+func (c *Client) joinAsModule(v *viewer, target *edgeTarget, address plant.ReturnAddress, report *player.Report) {
 	join := &polling.Poll{State: playback.NewState(v.session, report.Cohort, 0)}
 	join.State.Kind = player.Module
 	if err := c.createSession(target, join); err != nil {
-		c.failMessage(address, err)
+		c.runLocked(func() { c.failMessage(address, err) })
 		return
 	}
 	join.UsePeer = !join.IsAdmitted
 	if join.IsAdmitted {
-		v.mutex.Lock()
-		v.query = c.formatTokenQuery(&join.State)
-		v.mutex.Unlock()
+		c.runLocked(func() { v.state, v.token = "", c.formatTokenQuery(&join.State) })
 	}
 	c.Enqueue(func() { address.SendDirective(convertToDirective(join), 0) })
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"strconv"
 	"time"
 
@@ -49,7 +48,7 @@ func (c *Client) verifyGrant(text string, pop topology.PopID) (gate.Grant, error
 // sendRenewal asks for the grant of a passive player, as its gate does.
 func (c *Client) sendRenewal(target *edgeTarget, address plant.ReturnAddress, poll *polling.Poll) {
 	if err := c.renewGrant(target, poll); err != nil {
-		c.failMessage(address, err)
+		c.runLocked(func() { c.failMessage(address, err) })
 		return
 	}
 	c.Enqueue(func() { address.SendPollReply(poll) })
@@ -85,7 +84,8 @@ func (c *Client) openGateStreams(audience *plant.Audience) {
 	for streamURL, pop := range urls {
 		go func() {
 			for c.ctx.Err() == nil {
-				c.recordInvalidReply(c.readGateStream(streamURL, pop))
+				err := c.readGateStream(streamURL, pop)
+				c.runLocked(func() { c.recordInvalidReply(err) })
 				time.Sleep(rand.N(time.Second))
 			}
 		}()
@@ -141,21 +141,26 @@ func (c *Client) takeGatePush(text string, pop topology.PopID) error {
 
 // shipLog does not retry, because the lines would be stale. They count no bytes, since the simulated PoPs have meters.
 func (c *Client) shipLog(target *edgeTarget, records []polling.Record) {
-	var lines []byte
+	const typicalLineLength = 384
+	lines := make([]byte, 0, len(records)*typicalLineLength)
+	var cmcd []byte
 	for index := range records {
 		m := &records[index].Measurement
-		status := http.StatusOK
+		status := "200"
 		if m.ErrorCount > 0 {
-			status = http.StatusServiceUnavailable
+			status = "503"
 		}
 		lines = c.tokens.AppendSigned(append(lines, `{"token":"`...), &records[index].State)
-		lines = fmt.Appendf(lines, `","time":%.3f,"pop":%q,"status":%d,"bytes":0,"cmcd":"%s"}`+"\n",
-			float64(m.At)/1000, c.Topology.Pops[m.Path].Name, status, url.PathEscape(string(client.FormatCMCD(m))))
+		lines = strconv.AppendFloat(append(lines, `","time":`...), float64(m.At)/1000, 'f', -1, 64)
+		lines = append(append(lines, `,"pop":"`...), c.Topology.Pops[m.Path].Name...)
+		lines = append(append(lines, `","status":`...), status...)
+		cmcd = client.AppendCMCD(cmcd[:0], m)
+		lines = append(appendEscapedCMCD(append(lines, `,"bytes":0,"cmcd":"`...), cmcd), "\"}\n"...)
 	}
 	_, body, err := c.callEdge(target, c.logShipper, target.baseURL+httpapi.CDNLogsPath, lines, http.StatusOK)
 	var result struct{ Invalid int }
 	if err == nil && (json.Unmarshal(body, &result) != nil || result.Invalid > 0) {
 		err = newReplyError("the edge answered valid log lines with %.200q", body)
 	}
-	c.recordInvalidReply(err)
+	c.runLocked(func() { c.recordInvalidReply(err) })
 }

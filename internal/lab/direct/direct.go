@@ -8,6 +8,8 @@
 //
 // It holds the run's signing keys. It uses them to give the viewers of time 0 a playback token, and to check that each
 // reply says what its signed state says. Each message has its own outcome, so a slow connection delays no other.
+//
+// One event loop serves all established connections of players. Only handshakes and shared connections have goroutines.
 package direct
 
 import (
@@ -17,6 +19,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +30,7 @@ import (
 	"kiwara.example/steer/internal/lab/sim/plant"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/runtime/pki"
+	"kiwara.example/steer/internal/runtime/poller"
 )
 
 const (
@@ -37,8 +41,10 @@ const (
 
 	// requestTimeout is that of the browser module. It includes the handshake.
 	requestTimeout = 4 * time.Second
-	// maintenanceSteps is the interval at which logs are shipped, and the connections of ended sessions are closed.
-	maintenanceSteps = 5
+	// logSteps is the interval at which logs are shipped.
+	logSteps = 5
+	// sweepSteps is the interval at which the connections of ended sessions are closed. It is a multiple of logSteps.
+	sweepSteps = 20
 )
 
 // Options are the inputs of New.
@@ -59,7 +65,6 @@ type Options struct {
 // Client is the connections of one generator. Its methods are called by the goroutine that runs the steps.
 type Client struct {
 	Options
-	statisticsRecorder
 	ctx                         context.Context
 	roots                       *x509.CertPool
 	backend, gates, logShipper  *http.Client
@@ -69,6 +74,12 @@ type Client struct {
 	edges     map[topology.NodeID]*edgeTarget
 	viewers   map[uint64]*viewer
 	stepCount int
+
+	// mutex guards the fields below, and those of each viewer and link.
+	mutex sync.Mutex
+	eventLoop
+	statistics Statistics
+	progress   Progress
 }
 
 type edgeTarget struct {
@@ -90,12 +101,16 @@ func New(ctx context.Context, options Options) (*Client, error) {
 	gates, gatesErr := pki.NewHTTPClient(directory, pki.Pop)
 	logShipper, logErr := pki.NewHTTPClient(directory, pki.LogStream)
 	providerKeys, providerErr := readGateKeys(directory, options.Topology)
-	return &Client{
+	pollerDescriptor, pollerErr := poller.Open()
+	c := &Client{
 		Options: options, ctx: ctx, roots: configuration.RootCAs, backend: backend, gates: gates, logShipper: logShipper,
 		tokens: playback.NewSigner(playback.Token, getKeys), reloads: playback.NewSigner(playback.Reload, getKeys),
 		gateStates: playback.NewSigner(playback.GateState, getKeys), gateKeys: providerKeys,
 		edges: map[topology.NodeID]*edgeTarget{}, viewers: map[uint64]*viewer{},
-	}, errors.Join(keysErr, tlsErr, backendErr, gatesErr, logErr, providerErr)
+		eventLoop: eventLoop{poller: pollerDescriptor, startedAt: time.Now()},
+	}
+	go c.runLoop()
+	return c, errors.Join(keysErr, tlsErr, backendErr, gatesErr, logErr, providerErr, pollerErr)
 }
 
 func (c *Client) findEdge(name topology.NodeID) *edgeTarget {
@@ -131,7 +146,7 @@ func (c *Client) Connect(audience *plant.Audience, duration time.Duration) {
 		target := c.findEdge(initial.Edge)
 		actions = append(actions, func() { v.connectEarly(target, &initial) })
 	}
-	go runEvenly(actions, duration)
+	c.runLocked(func() { c.scheduleEvenly(actions, duration) })
 }
 
 // SendBatches sends the messages in the background, evenly over one step. A burst would cost the edges less than real
@@ -141,9 +156,11 @@ func (c *Client) SendBatches(batches []*plant.Batch) {
 	for _, batch := range batches {
 		actions = c.appendActions(actions, batch)
 	}
-	go runEvenly(actions, plant.StepMs.Duration())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.scheduleEvenly(actions, plant.StepMs.Duration())
 	c.stepCount++
-	if c.stepCount%maintenanceSteps != 0 {
+	if c.stepCount%logSteps != 0 {
 		return
 	}
 	for _, target := range c.edges {
@@ -152,10 +169,13 @@ func (c *Client) SendBatches(batches []*plant.Batch) {
 			target.records = nil
 		}
 	}
+	if c.stepCount%sweepSteps != 0 {
+		return
+	}
 	maps.DeleteFunc(c.viewers, func(_ uint64, v *viewer) bool {
 		hasLeft := v.firstAddress.HasLeft()
 		if hasLeft {
-			go v.leave()
+			v.leave()
 		}
 		return hasLeft
 	})
@@ -179,16 +199,20 @@ func (c *Client) appendActions(actions []func(), batch *plant.Batch) []func() {
 			actions = append(actions, func() { go c.sendRenewal(target, address, &poll) })
 		} else {
 			v := c.findViewer(poll.State.Session, address)
-			actions = append(actions, func() { go v.sendPoll(target, address, &poll, plant.ReturnAddress.SendPollReply) })
+			actions = append(actions, func() { v.sendPoll(target, address, &poll, plant.ReturnAddress.SendPollReply) })
 		}
 	}
 	return actions
 }
 
 // Close closes the players' connections, and returns what they have measured.
-func (c *Client) Close() Statistics {
+func (c *Client) Close() (statistics Statistics) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sends = nil
 	for _, v := range c.viewers {
 		v.leave()
 	}
-	return c.takeStatistics()
+	statistics.Merge(c.statistics)
+	return statistics
 }

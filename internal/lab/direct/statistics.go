@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"kiwara.example/steer/internal/lab/client"
 	"kiwara.example/steer/internal/lab/sim/plant"
@@ -64,41 +63,43 @@ func (s *Statistics) Print(output io.Writer) {
 	printHistogram("reconnections", s.Outages)
 }
 
-// statisticsRecorder is safe for concurrent use.
-type statisticsRecorder struct {
-	mutex      sync.Mutex
-	statistics Statistics
-	openCount  int
+// Progress is the state of one generator's connections at one time.
+type Progress struct {
+	OpenCount int `json:"open"`
+	// DisconnectedCount is the number of players that have lost a connection, and have had no reply since.
+	DisconnectedCount int `json:"disconnected"`
+	// FailureCount and ReconnectionCount are totals since the start.
+	FailureCount      int   `json:"failures"`
+	ReconnectionCount int64 `json:"reconnections"`
+	// SendLagMs is the longest delay of a message inside the generator, since the previous Progress.
+	SendLagMs int64 `json:"send_lag_ms"`
 }
 
-func (r *statisticsRecorder) updateStatistics(update func(*Statistics)) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	update(&r.statistics)
+// TakeProgress returns the present Progress.
+func (c *Client) TakeProgress() Progress {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	progress := c.progress
+	progress.FailureCount, progress.ReconnectionCount = c.statistics.FailureCount, c.statistics.Outages.CountSamples()
+	progress.SendLagMs, c.sendLag = c.sendLag.Milliseconds(), 0
+	return progress
 }
 
-func (r *statisticsRecorder) takeStatistics() (taken Statistics) {
-	r.updateStatistics(func(s *Statistics) { taken.Merge(*s) })
-	return taken
+func (c *Client) countConnections(change int) {
+	c.progress.OpenCount += change
+	c.statistics.PeakCount = max(c.statistics.PeakCount, c.progress.OpenCount)
 }
 
-func (r *statisticsRecorder) countConnections(change int) {
-	r.updateStatistics(func(s *Statistics) {
-		r.openCount += change
-		s.PeakCount = max(s.PeakCount, r.openCount)
-	})
-}
-
-// recordInvalidReply ignores any other error, and nil.
-func (r *statisticsRecorder) recordInvalidReply(err error) {
+// recordInvalidReply ignores any other error, and nil. c.mutex is held.
+func (c *Client) recordInvalidReply(err error) {
 	if errors.Is(err, client.ErrInvalidReply) {
-		r.updateStatistics(func(s *Statistics) { s.Merge(Statistics{InvalidCount: 1, FirstInvalid: err.Error()}) })
+		c.statistics.Merge(Statistics{InvalidCount: 1, FirstInvalid: err.Error()})
 	}
 }
 
-// failMessage sends the player to another edge.
+// failMessage sends the player to another edge. c.mutex is held.
 func (c *Client) failMessage(address plant.ReturnAddress, err error) {
 	c.recordInvalidReply(err)
-	c.updateStatistics(func(s *Statistics) { s.Merge(Statistics{FailureCount: 1, FirstFailure: err.Error()}) })
+	c.statistics.Merge(Statistics{FailureCount: 1, FirstFailure: err.Error()})
 	c.Enqueue(address.Fail)
 }

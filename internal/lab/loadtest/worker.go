@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"time"
@@ -45,8 +46,9 @@ func RunWorker(ctx context.Context, run *Run, worker Worker, start time.Time, ou
 		},
 	}
 	if worker.Job == JobPlayers && options.Direct {
-		// Each collection scans a stack for each WebSocket.
 		debug.SetGCPercent(200)
+		// direct.ViewersPerProcess need a fraction of a core, so a second thread would only add wake-ups.
+		runtime.GOMAXPROCS(1)
 	}
 	if worker.Job == JobPlayers {
 		return remote.RunPlayers(ctx, options)

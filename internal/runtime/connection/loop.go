@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kiwara.example/steer/internal/runtime/poller"
 )
 
 const (
@@ -34,7 +36,7 @@ type Loop struct {
 	Index  int
 	server *Server
 	poller int
-	events [maxBatchLength]pollEvent
+	events [maxBatchLength]poller.Event
 	// added wakes a loop that has no connection.
 	added           chan struct{}
 	connectionCount atomic.Int64
@@ -59,12 +61,12 @@ type Loop struct {
 }
 
 func newLoop(server *Server) (*Loop, error) {
-	poller, err := openPoller()
+	descriptor, err := poller.Open()
 	if err != nil {
 		return nil, err
 	}
 	return &Loop{
-		Index: len(server.loops), server: server, poller: poller, added: make(chan struct{}, 1),
+		Index: len(server.loops), server: server, poller: descriptor, added: make(chan struct{}, 1),
 		measuredAt: time.Now(), connections: map[int]*Conn{},
 		request: requestParser{header: http.Header{}}, response: response{header: http.Header{}},
 	}, nil
@@ -91,7 +93,7 @@ func (l *Loop) add(c *Conn) {
 		case l.added <- struct{}{}:
 		default:
 		}
-		if l.server.ctx.Err() != nil || addToPoller(l.poller, c.socket.descriptor) != nil {
+		if l.server.ctx.Err() != nil || poller.Add(l.poller, c.socket.descriptor) != nil {
 			c.Close()
 			return
 		}
@@ -148,12 +150,12 @@ func (l *Loop) runTick() {
 }
 
 func (l *Loop) serveBatch() (isFull bool) {
-	count := listReady(l.poller, l.events[:])
+	count := poller.ListReady(l.poller, l.events[:])
 	l.Do(func() {
 		var ready [maxBatchLength]*Conn
 		// The processor overlaps the cache misses of this loop.
 		for index := range count {
-			ready[index] = l.connections[getDescriptor(&l.events[index])]
+			ready[index] = l.connections[poller.GetDescriptor(&l.events[index])]
 		}
 		for _, c := range ready[:count] {
 			if c != nil && c.loop == l {
@@ -204,7 +206,7 @@ func (l *Loop) serveRequest(c *Conn, data []byte) {
 	if l.request.parse(data, c) && l.handler.TakeRequest(c, &l.request.request) {
 		return
 	}
-	removeFromPoller(l.poller, c.socket.descriptor)
+	poller.Remove(l.poller, c.socket.descriptor)
 	l.remove(c)
 	go l.server.handOff(c, newHandedConn(c, data))
 }

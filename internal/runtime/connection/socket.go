@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kiwara.example/steer/internal/runtime/poller"
 )
 
 // errWouldBlock is a timeout, because that is the only error after which a tls.Conn can be read again.
@@ -81,7 +83,7 @@ func (s *socket) readAvailable(buffer []byte) (int, error) {
 	if s.isDrained {
 		return 0, errWouldBlock
 	}
-	length, err := receiveBytes(s.descriptor, buffer)
+	length, err := poller.ReceiveBytes(s.descriptor, buffer)
 	s.isDrained = length < len(buffer)
 	switch {
 	case length > 0:
@@ -103,7 +105,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	if s.isClosed.Load() {
 		return 0, net.ErrClosed
 	}
-	length, err := sendBytes(s.descriptor, data)
+	length, err := poller.SendBytes(s.descriptor, data)
 	if length < len(data) {
 		return max(length, 0), errors.Join(io.ErrShortWrite, err)
 	}

@@ -44,6 +44,8 @@ func newEdgeClient(options *Options, topo *topology.Topology) (c *edgeClient, er
 	return c, err
 }
 
+func (*edgeClient) takeProgress() direct.Progress { return direct.Progress{} }
+
 func (c *edgeClient) close() direct.Statistics {
 	c.transport.close()
 	return direct.Statistics{}

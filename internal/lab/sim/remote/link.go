@@ -22,6 +22,7 @@ type edgeLink interface {
 	// sendBatches sends in the background. The result is closed once the step need not wait for further outcomes.
 	sendBatches(ctx context.Context, batches []*plant.Batch) <-chan struct{}
 	getOutcomes() *outcomeQueue
+	takeProgress() direct.Progress
 	close() direct.Statistics
 }
 
@@ -58,5 +59,7 @@ func (l *directLink) sendBatches(_ context.Context, batches []*plant.Batch) <-ch
 	close(sent)
 	return sent
 }
+
+func (l *directLink) takeProgress() direct.Progress { return l.client.TakeProgress() }
 
 func (l *directLink) close() direct.Statistics { return l.client.Close() }

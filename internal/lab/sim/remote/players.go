@@ -96,11 +96,25 @@ func (p *playerProcess) run(ctx context.Context) {
 		}
 		p.runStep(ctx, stepTime)
 		if (stepTime+plant.StepMs)%clock.Second == 0 {
-			second := int(stepTime / clock.Second)
-			p.OnStatus(Status{Second: second, Playback: p.result.Tally.SumPlayback(second), LagMs: int64(secondLag)})
+			p.reportSecond(int(stepTime/clock.Second), secondLag)
 			secondLag = 0
 		}
 	}
+}
+
+// reportSecond also logs the state at the end of second, from which a run's phases can be timed for each process.
+func (p *playerProcess) reportSecond(second int, stepLag clock.Millis) {
+	progress := p.edges.takeProgress()
+	status := Status{Second: second, Playback: p.result.Tally.SumPlayback(second), LagMs: max(int64(stepLag), progress.SendLagMs)}
+	p.result.MaxLagMs = max(p.result.MaxLagMs, status.LagMs)
+	p.OnStatus(status)
+	viewersByPop := map[string]int64{}
+	for _, link := range p.links {
+		for _, pop := range link.pops {
+			viewersByPop[p.Deployment.Pops[pop].Name] = p.audience.SumUsage(pop).ViewerCount
+		}
+	}
+	p.Logger.Info("second ended", "status", status, "connections", progress, "viewers", viewersByPop)
 }
 
 func (p *playerProcess) runStep(ctx context.Context, stepTime clock.Millis) {

@@ -1,0 +1,135 @@
+package direct
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kiwara.example/steer/internal/lab/client"
+	"kiwara.example/steer/internal/runtime/poller"
+)
+
+const (
+	// tickInterval is the time for which the loop sleeps once it has no work. It adds up to that much to a measured latency.
+	tickInterval = 5 * time.Millisecond
+	// maxBatchLength bounds the reads, and the sends, for which a step waits.
+	maxBatchLength = 128
+	// expiryInterval is the time between two checks of all deadlines.
+	expiryInterval = 50 * time.Millisecond
+)
+
+var errReplyTimeout = errors.New("no reply by the deadline")
+
+// eventLoop is the state with which one goroutine serves the connections of all players.
+type eventLoop struct {
+	poller int
+	events [maxBatchLength]poller.Event
+	// links and deadlines are indexed by descriptor. A deadline counts from startedAt, and is 0 for none.
+	links                []*link
+	deadlines            []time.Duration
+	startedAt, expiredAt time.Time
+	// sends holds the messages that the steps have made, in the order of sending.
+	sends []scheduledSend
+	// sendLag is the longest delay of a send since the last call of TakeProgress.
+	sendLag time.Duration
+	// reply, query and cmcd are reused for each message.
+	reply       client.Reply
+	query, cmcd []byte
+}
+
+type scheduledSend struct {
+	dueAt time.Duration
+	send  func()
+}
+
+// runLocked calls action as a part of the loop.
+func (c *Client) runLocked(action func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	action()
+}
+
+// runLoop polls at each tick, because to wait for the poller would wake a thread for each packet.
+func (c *Client) runLoop() {
+	for c.ctx.Err() == nil {
+		if hasMoreWork := c.serveBatch(); hasMoreWork {
+			runtime.Gosched()
+		} else {
+			time.Sleep(tickInterval)
+		}
+	}
+	_ = unix.Close(c.poller)
+}
+
+func (c *Client) serveBatch() (hasMoreWork bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	polledAt := time.Now()
+	readyCount := poller.ListReady(c.poller, c.events[:])
+	for index := range readyCount {
+		l := c.links[poller.GetDescriptor(&c.events[index])]
+		l.viewer.readReplies(l)
+	}
+	// A deadline expires only if no reply can be waiting.
+	if readyCount < maxBatchLength && polledAt.Sub(c.expiredAt) >= expiryInterval {
+		c.expireDeadlines(polledAt)
+	}
+	return c.runDueSends() == maxBatchLength || readyCount == maxBatchLength
+}
+
+func (c *Client) expireDeadlines(now time.Time) {
+	c.expiredAt = now
+	elapsed := now.Sub(c.startedAt)
+	for descriptor, deadline := range c.deadlines {
+		if deadline != 0 && deadline < elapsed {
+			l := c.links[descriptor]
+			l.viewer.endLink(l, fmt.Errorf("%s: %w", l.edge.address, errReplyTimeout))
+		}
+	}
+}
+
+// scheduleEvenly sends in random order, at a constant rate over duration.
+func (e *eventLoop) scheduleEvenly(sends []func(), duration time.Duration) {
+	start := time.Since(e.startedAt)
+	// Sends stay in the order of their steps, even if those have come in a burst.
+	if len(e.sends) > 0 {
+		end := start + duration
+		start = min(end, max(start, e.sends[len(e.sends)-1].dueAt))
+		duration = end - start
+	}
+	for position, index := range rand.Perm(len(sends)) {
+		e.sends = append(e.sends, scheduledSend{start + duration*time.Duration(position)/time.Duration(len(sends)), sends[index]})
+	}
+}
+
+func (e *eventLoop) runDueSends() (sendCount int) {
+	now := time.Since(e.startedAt)
+	for ; sendCount < min(len(e.sends), maxBatchLength) && e.sends[sendCount].dueAt <= now; sendCount++ {
+		e.sendLag = max(e.sendLag, now-e.sends[sendCount].dueAt)
+		e.sends[sendCount].send()
+	}
+	clear(e.sends[:sendCount])
+	e.sends = e.sends[sendCount:]
+	return sendCount
+}
+
+// addLink starts to read the connection of l, which does not block.
+func (e *eventLoop) addLink(l *link) error {
+	for len(e.links) <= l.descriptor {
+		e.links, e.deadlines = append(e.links, nil), append(e.deadlines, 0)
+	}
+	e.links[l.descriptor] = l
+	return poller.Add(e.poller, l.descriptor)
+}
+
+func (e *eventLoop) removeLink(l *link) { e.links[l.descriptor], e.deadlines[l.descriptor] = nil, 0 }
+
+func (e *eventLoop) setDeadline(l *link, at time.Time) {
+	e.deadlines[l.descriptor] = at.Sub(e.startedAt)
+}
+
+func (e *eventLoop) clearDeadline(l *link) { e.deadlines[l.descriptor] = 0 }
