@@ -150,7 +150,7 @@ func TestReportIsOneMaskedTextFrame(t *testing.T) {
 	for length := 115; length < 120; length++ {
 		cmcd := bytes.Repeat([]byte("x"), length)
 		require.NoError(t, p.client.SendReport(Report{Number: 3, Sequence: 2, ElapsedMs: 1, Pathway: "a", CMCD: cmcd}))
-		frame, err := ws.ReadFrame(p.server)
+		frame, err := ReadFrame(p.server)
 		require.NoError(t, errors.Join(err, ws.CheckHeader(frame.Header, ws.StateServerSide)))
 		if text := string(ws.UnmaskFrameInPlace(frame).Payload); frame.Header.OpCode != ws.OpText || text != "3 2 1 a "+string(cmcd) {
 			t.Errorf("a report with %d bytes of CMCD is the frame %+v with %q", length, frame.Header, text)
