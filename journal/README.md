@@ -91,6 +91,8 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [The baseline](baseline.md)
 - [Runs on real processes and machines](real-process-runs.md)
 - [Runs on real machines](real-machines.md)
+- [The load generator of direct viewers](load-generator.md)
+- [Where the time goes at full size](time-table.md)
 - [Independent check](independent-check.md)
 - [Operator trial](operator-trial.md)
 - [The status fixes in a browser](dashboard-trial.md)

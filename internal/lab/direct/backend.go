@@ -33,6 +33,7 @@ func (c *Client) formatTokenQuery(state *playback.State) string {
 
 // callEdge makes a POST request if body is not nil, and otherwise a GET request.
 func (c *Client) callEdge(target *edgeTarget, sender *http.Client, url string, body []byte, expectedStatuses ...int) (status int, reply []byte, err error) {
+	startedAt := time.Now()
 	// The wait has its own timeout. A request that expired just after it was sent would cost its connection, and under a
 	// backlog every request would then need a handshake.
 	select {
@@ -57,6 +58,8 @@ func (c *Client) callEdge(target *edgeTarget, sender *http.Client, url string, b
 	}
 	defer response.Body.Close()
 	reply, err = io.ReadAll(response.Body)
+	latency := time.Since(startedAt)
+	c.runLocked(func() { c.progress.SharedRequests.Record(latency) })
 	if err == nil && !slices.Contains(expectedStatuses, response.StatusCode) {
 		err = newReplyError("%s has the status %d and the body %.200q", request.URL.Path, response.StatusCode, reply)
 	}

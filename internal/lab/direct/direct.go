@@ -78,8 +78,9 @@ type Client struct {
 	// mutex guards the fields below, and those of each viewer and link.
 	mutex sync.Mutex
 	eventLoop
-	statistics Statistics
-	progress   Progress
+	progress Progress
+	// total covers the intervals before that of progress.
+	total Statistics
 }
 
 type edgeTarget struct {
@@ -213,6 +214,7 @@ func (c *Client) Close() (statistics Statistics) {
 	for _, v := range c.viewers {
 		v.leave()
 	}
-	statistics.Merge(c.statistics)
+	statistics.Merge(c.total)
+	statistics.Merge(c.progress.Statistics)
 	return statistics
 }

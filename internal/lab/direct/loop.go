@@ -34,8 +34,6 @@ type eventLoop struct {
 	startedAt, expiredAt time.Time
 	// sends holds the messages that the steps have made, in the order of sending.
 	sends []scheduledSend
-	// sendLag is the longest delay of a send since the last call of TakeProgress.
-	sendLag time.Duration
 	// reply, query and cmcd are reused for each message.
 	reply       client.Reply
 	query, cmcd []byte
@@ -106,14 +104,14 @@ func (e *eventLoop) scheduleEvenly(sends []func(), duration time.Duration) {
 	}
 }
 
-func (e *eventLoop) runDueSends() (sendCount int) {
-	now := time.Since(e.startedAt)
-	for ; sendCount < min(len(e.sends), maxBatchLength) && e.sends[sendCount].dueAt <= now; sendCount++ {
-		e.sendLag = max(e.sendLag, now-e.sends[sendCount].dueAt)
-		e.sends[sendCount].send()
+func (c *Client) runDueSends() (sendCount int) {
+	now := time.Since(c.startedAt)
+	for ; sendCount < min(len(c.sends), maxBatchLength) && c.sends[sendCount].dueAt <= now; sendCount++ {
+		c.progress.SendLagMs = max(c.progress.SendLagMs, (now - c.sends[sendCount].dueAt).Milliseconds())
+		c.sends[sendCount].send()
 	}
-	clear(e.sends[:sendCount])
-	e.sends = e.sends[sendCount:]
+	clear(c.sends[:sendCount])
+	c.sends = c.sends[sendCount:]
 	return sendCount
 }
 

@@ -78,7 +78,7 @@ func (v *viewer) readResponse(l *link) error {
 		return newReplyError("session %016x has received a response without a request", v.session)
 	}
 	now := time.Now()
-	c.statistics.Replies.Record(now.Sub(l.poll.sentAt))
+	c.progress.Replies.Record(now.Sub(l.poll.sentAt))
 	if err := c.convertReply(l.edge, v.session, &c.reply, 0, l.poll.poll); err != nil {
 		return err
 	}

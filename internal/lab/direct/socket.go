@@ -136,9 +136,9 @@ func (v *viewer) takeDirective(l *link, reply *client.Reply, directive player.Di
 	answered := s.reports[reply.ReportNumber%historyLength]
 	c.setDeadline(l, reply.ComputeNextDeadline(answered.sentAt, v.answeredAt))
 	if latency := v.answeredAt.Sub(answered.sentAt); delay == 0 {
-		c.statistics.Replies.Record(latency)
+		c.progress.Replies.Record(latency)
 	} else {
-		c.statistics.Pushes.Record(latency - delay.Duration())
+		c.progress.Pushes.Record(latency - delay.Duration())
 	}
 	address := answered.address
 	c.Enqueue(func() { address.SendDirective(directive, delay) })

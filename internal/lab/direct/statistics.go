@@ -24,6 +24,8 @@ type Statistics struct {
 	Replies client.Histogram `json:"replies_by_ms"`
 	// Pushes holds upper bounds of the time from an edge's decision to its player.
 	Pushes client.Histogram `json:"pushes_by_ms"`
+	// SharedRequests holds the round trips of joins, renewals and log posts, with the wait for a connection.
+	SharedRequests client.Histogram `json:"shared_requests_by_ms"`
 	// Outages holds the times from the last reply before the loss of a connection to the next reply.
 	Outages client.Histogram `json:"outages_by_ms"`
 }
@@ -37,6 +39,7 @@ func (s *Statistics) Merge(other Statistics) {
 	s.FirstInvalid = cmp.Or(s.FirstInvalid, other.FirstInvalid)
 	s.Replies.Merge(other.Replies)
 	s.Pushes.Merge(other.Pushes)
+	s.SharedRequests.Merge(other.SharedRequests)
 	s.Outages.Merge(other.Outages)
 }
 
@@ -60,46 +63,46 @@ func (s *Statistics) Print(output io.Writer) {
 	}
 	printHistogram("replies", s.Replies)
 	printHistogram("pushes", s.Pushes)
+	printHistogram("joins, CDN calls", s.SharedRequests)
 	printHistogram("reconnections", s.Outages)
 }
 
-// Progress is the state of one generator's connections at one time.
+// Progress describes one generator's connections since the previous call of TakeProgress.
 type Progress struct {
-	OpenCount int `json:"open"`
+	// Statistics has no PeakCount.
+	Statistics
+	OpenCount int `json:"open_count"`
 	// DisconnectedCount is the number of players that have lost a connection, and have had no reply since.
-	DisconnectedCount int `json:"disconnected"`
-	// FailureCount and ReconnectionCount are totals since the start.
-	FailureCount      int   `json:"failures"`
-	ReconnectionCount int64 `json:"reconnections"`
-	// SendLagMs is the longest delay of a message inside the generator, since the previous Progress.
+	DisconnectedCount int `json:"disconnected_count"`
+	// SendLagMs is the longest delay of a message inside the generator.
 	SendLagMs int64 `json:"send_lag_ms"`
 }
 
-// TakeProgress returns the present Progress.
+// TakeProgress ends the present interval.
 func (c *Client) TakeProgress() Progress {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	progress := c.progress
-	progress.FailureCount, progress.ReconnectionCount = c.statistics.FailureCount, c.statistics.Outages.CountSamples()
-	progress.SendLagMs, c.sendLag = c.sendLag.Milliseconds(), 0
-	return progress
+	taken := c.progress
+	c.total.Merge(taken.Statistics)
+	c.progress = Progress{OpenCount: taken.OpenCount, DisconnectedCount: taken.DisconnectedCount}
+	return taken
 }
 
 func (c *Client) countConnections(change int) {
 	c.progress.OpenCount += change
-	c.statistics.PeakCount = max(c.statistics.PeakCount, c.progress.OpenCount)
+	c.total.PeakCount = max(c.total.PeakCount, c.progress.OpenCount)
 }
 
 // recordInvalidReply ignores any other error, and nil. c.mutex is held.
 func (c *Client) recordInvalidReply(err error) {
 	if errors.Is(err, client.ErrInvalidReply) {
-		c.statistics.Merge(Statistics{InvalidCount: 1, FirstInvalid: err.Error()})
+		c.progress.Merge(Statistics{InvalidCount: 1, FirstInvalid: err.Error()})
 	}
 }
 
 // failMessage sends the player to another edge. c.mutex is held.
 func (c *Client) failMessage(address plant.ReturnAddress, err error) {
 	c.recordInvalidReply(err)
-	c.statistics.Merge(Statistics{FailureCount: 1, FirstFailure: err.Error()})
+	c.progress.Merge(Statistics{FailureCount: 1, FirstFailure: err.Error()})
 	c.Enqueue(address.Fail)
 }

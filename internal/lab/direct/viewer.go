@@ -170,7 +170,7 @@ func (v *viewer) failLink(l *link, err error) {
 func (v *viewer) endOutage(at time.Time) {
 	if v.hasFailed {
 		v.client.progress.DisconnectedCount--
-		v.client.statistics.Outages.Record(at.Sub(v.answeredAt))
+		v.client.progress.Outages.Record(at.Sub(v.answeredAt))
 	}
 	v.hasFailed = false
 	v.answeredAt = at
