@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +15,9 @@ import (
 const (
 	// tickInterval is the time for which the loop sleeps once it has no work. It adds up to that much to a measured latency.
 	tickInterval = 5 * time.Millisecond
-	// maxBatchLength bounds the reads, and the sends, for which a step waits.
+	// backlogPause is the time that a loop with more work leaves to the steps and the handshakes, after each tickInterval.
+	backlogPause = time.Millisecond
+	// maxBatchLength bounds the reads, and the sends, for which the loop holds Client.mutex.
 	maxBatchLength = 128
 	// expiryInterval is the time between two checks of all deadlines.
 	expiryInterval = 50 * time.Millisecond
@@ -51,11 +52,16 @@ func (c *Client) runLocked(action func()) {
 	action()
 }
 
-// runLoop polls at each tick, because to wait for the poller would wake a thread for each packet.
+// runLoop polls at each tick, because to wait for the poller would wake a thread for each packet. It yields only by
+// sleeping: a timer's goroutine runs next, while one that yields or is preempted waits behind all runnable handshakes.
 func (c *Client) runLoop() {
 	for c.ctx.Err() == nil {
-		if hasMoreWork := c.serveBatch(); hasMoreWork {
-			runtime.Gosched()
+		hasMoreWork := true
+		for startedAt := time.Now(); hasMoreWork && time.Since(startedAt) < tickInterval; {
+			hasMoreWork = c.serveBatch()
+		}
+		if hasMoreWork {
+			time.Sleep(backlogPause)
 		} else {
 			time.Sleep(tickInterval)
 		}
