@@ -11,8 +11,8 @@ import (
 )
 
 func (c *upCommand) runDemo(ctx context.Context) error {
-	if !reflect.DeepEqual(*c, upCommand{Demo: true, outputFlags: outputFlags{Out: c.Out}}) {
-		return errors.New("--demo plays no scenario, and takes no flag but --out")
+	if !reflect.DeepEqual(*c, upCommand{Demo: true, SharedPlaylists: c.SharedPlaylists, outputFlags: outputFlags{Out: c.Out}}) {
+		return errors.New("--demo plays no scenario, and takes no flag but --out and --shared-playlists")
 	}
 	binary, err := os.Executable()
 	err = errors.Join(err, c.createDirectory())
@@ -20,5 +20,5 @@ func (c *upCommand) runDemo(ctx context.Context) error {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	return demo.Run(ctx, demo.Options{Binary: binary, Directory: c.Out, Logger: logger}, os.Stdout)
+	return demo.Run(ctx, demo.Options{Binary: binary, Directory: c.Out, HasSharedPlaylists: c.SharedPlaylists, Logger: logger}, os.Stdout)
 }

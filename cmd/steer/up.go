@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -38,13 +39,17 @@ type upCommand struct {
 	packedFlag
 	PlayerAddress string `placeholder:"HOST:PORT" help:"The first edge's address for real players (default: a free port)."`
 	playerFlags
-	Demo bool `help:"In place of a scenario, serve a page on which a real player shows a live stream. Needs ffmpeg, nginx and npm."`
+	Demo            bool `help:"In place of a scenario, serve a page on which a real player shows a live stream. Needs ffmpeg, nginx and npm."`
+	SharedPlaylists bool `help:"With --demo, steer a player without the module through shared playlists, and run no gate."`
 }
 
 // Run fails if a promise was broken.
 func (c *upCommand) Run(ctx context.Context) error {
 	if c.Demo {
 		return c.runDemo(ctx)
+	}
+	if c.SharedPlaylists {
+		return errors.New("--shared-playlists needs --demo")
 	}
 	s, err := c.selectScenario()
 	if err != nil {

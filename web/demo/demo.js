@@ -13,6 +13,7 @@ const findElement = (selector) => /** @type {any} */ (document.querySelector(sel
 const video = findElement('video');
 const meter = new PlaybackMeter(video);
 let status = {pathway: '', ceilingKbps: 0};
+const withoutModule = new URLSearchParams(location.search).has('without-module');
 let servingOrigin = '';
 let sampleIndex = 0;
 
@@ -125,12 +126,17 @@ function restartPlayer() {
     await previous?.destroy();
     const started = await startPlayer(video, {
       kind: findElement('#kind').value,
+      withoutModule,
       onChange: showStatus,
       onRefusal: (description) => logEvent(`The request for a session failed (${description}), and will be repeated`),
       onFatalError: restartAfterError,
     });
     logEvent(`New session in cohort ${started.playback.cohort}`);
-    showStatus({pathway: started.playback.pathway, ceilingKbps: started.playback.ceiling_kbps});
+    if (withoutModule) {
+      findElement('#ceiling').textContent = `that of group ${started.playback.token.split('.')[1]}`;
+    } else {
+      showStatus({pathway: started.playback.pathway, ceilingKbps: started.playback.ceiling_kbps});
+    }
     return started;
   }).catch(restartAfterError);
 }

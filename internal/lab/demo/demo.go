@@ -41,7 +41,9 @@ type Options struct {
 	CapacityKbps int64
 	// IsUnsteered leaves out the cluster and the gates, for comparison. Players then fail over by themselves.
 	IsUnsteered bool
-	Logger      *slog.Logger
+	// HasSharedPlaylists replaces the gates by shared playlists. The page of Run then starts its players without the module.
+	HasSharedPlaylists bool
+	Logger             *slog.Logger
 }
 
 // Service is the running parts.
@@ -142,6 +144,11 @@ func (s *Service) startStream(context.Context) error {
 		}
 	}
 	s.Deployment = buildDeployment(s.options.Regions, s.options.Providers, s.stream)
+	if s.options.HasSharedPlaylists {
+		if err := s.enableSharedPlaylists(); err != nil {
+			return err
+		}
+	}
 	packagerURL, err := s.startHTTPServer(s.packager)
 	if err != nil {
 		return err
@@ -175,11 +182,15 @@ func (s *Service) startServers(context.Context) error {
 		return err
 	}
 	s.stops = append(s.stops, process.Stop)
+	configureOrigins := s.startGates
+	if s.options.HasSharedPlaylists {
+		configureOrigins = s.startSharedPlaylists
+	}
+	if err := configureOrigins(); err != nil {
+		return err
+	}
 	for _, origin := range s.Origins {
 		s.stops = append(s.stops, func() { _ = origin.SetCondition(Stopped) })
-		if err := s.startGate(origin); err != nil {
-			return err
-		}
 		if err := origin.SetCondition(Healthy); err != nil {
 			return err
 		}

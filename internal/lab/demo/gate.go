@@ -10,6 +10,15 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 )
 
+func (s *Service) startGates() error {
+	for _, origin := range s.Origins {
+		if err := s.startGate(origin); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // startGate writes the nginx configuration of origin, and starts its gate.
 func (s *Service) startGate(origin *Origin) error {
 	gateAddress, gateErr := s.ports.Reserve()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"path/filepath"
 	"regexp"
 	"sync"
 	"testing"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"kiwara.example/steer/internal/lab/launcher"
 	"kiwara.example/steer/internal/lab/launcher/launchertest"
 	"kiwara.example/steer/internal/lab/require"
 )
@@ -121,4 +123,22 @@ func TestDemoPage(t *testing.T) {
 	stop()
 	p.waitUntil("select('#offline').checkVisibility() && !readText('#origins').includes('Sent')")
 	startDemo(t, options)
+}
+
+func TestDemoPageWithSharedPlaylists(t *testing.T) {
+	t.Parallel()
+	options := Options{Binary: launchertest.BuildBinary(t), Directory: t.ArtifactDir(), HasSharedPlaylists: true, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	url, _ := startDemo(t, options)
+	ctx, err := startBrowser(t).OpenPage("demo", url)
+	require.NoError(t, err)
+	p := demoPage{t: t, ctx: ctx}
+	p.runScript("window.listSegments = () => performance.getEntriesByType('resource').map(({name}) => name).filter((name) => /segment-[0-2]-/.test(name))")
+	p.waitUntil("/segment-[12]-/.test(listSegments().at(-1)) && document.querySelector('#ceiling').innerText.includes('group g0-0-0-')")
+
+	directories, err := filepath.Glob(filepath.Join(options.Directory, "demo-*"))
+	require.NoError(t, err)
+	cluster := launcher.NewCluster(launcher.Options{Binary: options.Binary, Directory: directories[0]})
+	_, err = launchertest.RunCommand(cluster, "limit */*/* 300 --reason test")
+	require.NoError(t, err)
+	p.waitUntil("listSegments().length > 3 && listSegments().slice(-2).every((name) => name.includes('segment-0-')) && !document.querySelector('video').paused")
 }

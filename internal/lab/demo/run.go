@@ -46,7 +46,11 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "Open %s/ in Chrome. Ctrl-C stops everything.\n%s", siteURL, operatorHints)
+	siteURL += "/"
+	if options.HasSharedPlaylists {
+		siteURL += "?without-module"
+	}
+	fmt.Fprintf(output, "Open %s in Chrome. Ctrl-C stops everything.\n%s", siteURL, operatorHints)
 	<-ctx.Done()
 	return nil
 }
