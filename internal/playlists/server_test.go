@@ -301,3 +301,18 @@ func TestStandbyHoldsTheLastDecisionsAcrossARestart(t *testing.T) {
 		t.Errorf("a malformed sequence got %s, expected 400", response.Status)
 	}
 }
+
+func TestStandbyFollowsTheNewestEdge(t *testing.T) {
+	standby := NewStandby(newFixture(t).topology, filepath.Join(t.TempDir(), "decisions"), slog.Default())
+	for _, c := range []struct {
+		source                     string
+		completeUntilMs            int64
+		sequence, expectedSequence uint64
+	}{{"an edge", 2000, 7, 7}, {"an edge that is behind", 1000, 6, 7}, {"an edge of a new deployment", 3000, 1, 1}} {
+		update := &message.GroupUpdate{CompleteUntilMs: c.completeUntilMs, Decisions: []*message.GroupDecision{{Sequence: c.sequence}}}
+		standby.applyUpdates(&message.GroupUpdates{Updates: []*message.GroupUpdate{update}})
+		if sequence := standby.getSchedule(group.ID{}, 0).GetNewest().GetSequence(); sequence != c.expectedSequence {
+			t.Errorf("after %s, the standby has sequence %d, expected %d", c.source, sequence, c.expectedSequence)
+		}
+	}
+}

@@ -166,7 +166,12 @@ func (s *Standby) applyUpdates(updates *message.GroupUpdates) {
 		}
 		log := &s.logs[update.Shard]
 		sequence, completeUntil := log.GetSequence(), log.GetCompleteUntil()
-		if len(update.Decisions) > 0 || clock.Millis(update.CompleteUntilMs) > completeUntil {
+		isNewer := clock.Millis(update.CompleteUntilMs) > completeUntil
+		if isNewer && update.AfterSequence == 0 {
+			// Its sequences are lower if the deployment has been bootstrapped again.
+			*log = group.Log{}
+		}
+		if isNewer || len(update.Decisions) > 0 {
 			log.Apply(update)
 			s.isChanged = s.isChanged || log.GetSequence() != sequence || completeUntil == 0
 		}

@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/lab/history"
 	"kiwara.example/steer/internal/lab/sim/cluster"
@@ -22,6 +23,8 @@ type Hooks struct {
 	OnPushes []func(*Pushes)
 	// OnPlaylistRequests sees the shared playlists that the PoPs have requested in the last second.
 	OnPlaylistRequests []func([]plant.PlaylistRequest)
+	// OnProbe sees the result that each probe has if its pop-agent runs.
+	OnProbe []func(agent *cluster.Process, pop topology.PopID, isSuccess bool)
 	// OnPopReport may change a report's meter reading, and returns false to lose the report for both agents.
 	OnPopReport []func(*telemetry.PopReport) bool
 	// OnPopRequest returns a delay for the next request of the PoPs to agent.

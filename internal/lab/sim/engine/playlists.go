@@ -94,7 +94,11 @@ func (s *Simulation) sendProbes(t *topology.Topology) {
 	for pop := range topology.PopID(len(t.Pops)) {
 		for _, name := range t.Pops[pop].ListAgents() {
 			if agent := s.Cluster.FindProcess(name); agent != nil && t.Pops[pop].HasSharedPlaylists {
-				agent.Submit(&probeCall{pop, s.Plant.AnswersProbe(pop, s.now), t.Windows.Origin + s.now + agent.GetClockError()})
+				call := &probeCall{pop, s.Plant.AnswersProbe(pop, s.now), t.Windows.Origin + s.now + agent.GetClockError()}
+				agent.Submit(call)
+				for _, hook := range s.OnProbe {
+					hook(agent, pop, call.isSuccess)
+				}
 			}
 		}
 	}

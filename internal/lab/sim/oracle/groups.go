@@ -19,6 +19,8 @@ type groupWatcher struct {
 	decisions map[shardPop]*message.GroupDecision
 	// requestedAt is when a PoP that worked last requested the playlists of a shard's device class. Its keys have slot 0.
 	requestedAt map[plant.PlaylistRequest]clock.Millis
+	// probedAt is when a running pop-agent last got an answer from a PoP.
+	probedAt map[topology.PopID]clock.Millis
 }
 
 type shardPop struct {
@@ -28,6 +30,12 @@ type shardPop struct {
 
 func watchGroups(o *Oracle) {
 	w := &groupWatcher{Oracle: o, decisions: map[shardPop]*message.GroupDecision{}, requestedAt: map[plant.PlaylistRequest]clock.Millis{}}
+	w.probedAt = map[topology.PopID]clock.Millis{}
+	o.simulation.OnProbe = append(o.simulation.OnProbe, func(agent *cluster.Process, pop topology.PopID, isSuccess bool) {
+		if isSuccess && agent.GetNode() != nil {
+			w.probedAt[pop] = o.simulation.Cluster.Now()
+		}
+	})
 	o.simulation.Cluster.AddInterceptor(w.observeBatch)
 	o.simulation.OnPlaylistRequests = append(o.simulation.OnPlaylistRequests, func(requests []plant.PlaylistRequest) {
 		for _, request := range requests {
@@ -69,7 +77,7 @@ func (w *groupWatcher) checkDecision(at clock.Millis, key shardPop, previous, ne
 		})
 		requestedAt, wasRequested := w.requestedAt[plant.PlaylistRequest{Group: group.ID{Shard: id.Shard, Device: id.Device}, Pop: key.pop}]
 		const raise = "at %d ms, group %s rose from %d to %d kbit/s on %s "
-		if !isMeasured && (!wasRequested || at-requestedAt > maxTelemetryAge) {
+		if !isMeasured && (!wasRequested || at-min(requestedAt, w.probedAt[key.pop]) > maxTelemetryAge) {
 			w.result.AddViolation(checker.Freshness, raise+"without fresh data", at, id.Format(t), before, after, t.Pops[key.pop].Name)
 		}
 		if !isBudgetConfirmed {

@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,7 +66,7 @@ func TestGroupsRiseOnlyWithEvidenceAndTheLedger(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		losesTelemetry bool
-		pausedRoles    []config.Role
+		killedRoles    []config.Role
 		expectsRaise   bool
 	}{
 		"playlist requests and probes": {true, nil, true},
@@ -80,8 +81,8 @@ func TestGroupsRiseOnlyWithEvidenceAndTheLedger(t *testing.T) {
 					Cohorts: "*/*/" + s.Topology.DeviceClasses[0].Name})
 			}
 			system := startSystem(t, s, engine.Options{})
-			for _, role := range c.pausedRoles {
-				system.scheduleFault(45*second, 0, (*cluster.Process).Pause, role)
+			for _, role := range c.killedRoles {
+				system.scheduleFault(45*second, 0, (*cluster.Process).Kill, role)
 			}
 			times := system.watchGroupRaises()
 			system.requirePromises()
@@ -89,5 +90,50 @@ func TestGroupsRiseOnlyWithEvidenceAndTheLedger(t *testing.T) {
 				t.Errorf("groups rose at %v ms, expected a raise after 60 s = %t", *times, c.expectsRaise)
 			}
 		})
+	}
+}
+
+func TestFreezeHoldsTheGroups(t *testing.T) {
+	t.Parallel()
+	s := startSystem(t, newSharedScenario(), engine.Options{})
+	s.scheduleFreeze(35 * second)
+	s.RunUntil(38 * second)
+	before := s.Plant.GetAudience().ListGroupSequences()
+	s.requirePromises()
+	if after := s.Plant.GetAudience().ListGroupSequences(); slices.Min(before) == 0 || !slices.Equal(before, after) {
+		t.Errorf("the shards' sequences went from %v to %v in the freeze", before, after)
+	}
+}
+
+func TestDecisionsThatReachNoEdgeChangeNoListedSegment(t *testing.T) {
+	t.Parallel()
+	const lostFrom, lostUntil = 26 * second, 34 * second
+	s := startSystem(t, newSharedScenario(), engine.Options{})
+	indexed := s.Cluster.GetTopology()
+	var delivered group.Log
+	var lostCount int
+	s.Cluster.AddInterceptor(func(m *cluster.Message) {
+		if batch, isBatch := m.Payload.(*message.Batch); isBatch && batch.Position.Shard == 0 {
+			if m.IsLost = m.SentAt >= lostFrom && m.SentAt < lostUntil; m.IsLost {
+				lostCount += len(batch.Groups.Decisions)
+			} else {
+				delivered.Apply(batch.Groups)
+			}
+		}
+	})
+	// An origin without a newer batch lists these segments under the last ceilings.
+	listCeilings := func() (ceilings []uint32) {
+		for _, pop := range indexed.Regions[0].Pops {
+			for at := lostFrom; at < lostUntil-group.MaxDecisionWait; at += 100 {
+				ceilings = append(ceilings, group.GetCeiling(delivered.GetHistory(pop).Find(indexed.Windows.Origin+at), 0))
+			}
+		}
+		return ceilings
+	}
+	s.RunUntil(lostUntil - second)
+	listed := listCeilings()
+	s.requirePromises()
+	if lostCount == 0 || !slices.Equal(listed, listCeilings()) {
+		t.Errorf("after %d lost decisions, the ceilings of listed segments went from %v to %v", lostCount, slices.Compact(listed), slices.Compact(listCeilings()))
 	}
 }
