@@ -157,6 +157,11 @@ func TestStockPlayersFollowSharedPlaylists(t *testing.T) {
 	t.Parallel()
 	e := startSharedEvent(t)
 	e.expectBoundedEdgeRequests(1000, 1)
+	for region, c := range e.cdns {
+		name := fmt.Sprintf("State.g%d-%[1]d-0-0", region)
+		c.expectRefusal("a shared playlist without a signature", "/s/0123456789abcdef"+name+"/sport/media_0.m3u8")
+		c.expectRefusal("a shared playlist with an expired signature", strings.Replace(e.buildPrefix(session, 25*time.Hour), "State", name, 1)+"/sport/media_0.m3u8")
+	}
 	// The stream is then longer than the players' latency.
 	e.waitForFile("sport/hls-stream2-6.m4s")
 	stopWatching := e.watchListedURLs()
