@@ -71,6 +71,7 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [Channels](channels.md)
 - [Accepting what packagers write](packager-input.md)
 - [URL signing](url-signing.md)
+- [Shared playlists](shared-playlists.md)
 - [Reading and identifying log lines](log-lines.md)
 
 ## Operation
