@@ -77,6 +77,13 @@ func (s *Seller) RecordRequest(now clock.Millis, edge topology.NodeID, request *
 	index, found := slices.BinarySearchFunc(s.buyers, request.Incarnation, func(b *buyer, incarnation uint64) int {
 		return cmp.Compare(b.request.Incarnation, incarnation)
 	})
+	if request.Audience.EdgeCount == 0 {
+		// The edge buys from another shard, and has given up the seats of this one.
+		if found && request.SentAtMs > s.buyers[index].request.SentAtMs {
+			s.buyers = slices.Delete(s.buyers, index, index+1)
+		}
+		return
+	}
 	if !found {
 		s.buyers = slices.Insert(s.buyers, index, &buyer{edge: edge, unmet: spending.NoSpend})
 	}

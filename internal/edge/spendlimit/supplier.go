@@ -74,6 +74,7 @@ func (l *SpendLimiter) Tick(now clock.Millis) {
 		s.shard, s.leader, s.answeredAt = (s.shard+1)%topology.ShardID(len(shards)), "", now
 	}
 	s.requestedAt = now
+	l.leaveFormerSuppliers(now)
 	request := l.buildRequest(now)
 	if s.leader != "" {
 		l.env.Send(s.leader, request)
@@ -83,6 +84,26 @@ func (l *SpendLimiter) Tick(now clock.Millis) {
 			l.env.Send(replica, request)
 		}
 	}
+}
+
+// leaveFormerSuppliers gives up the seats of other shards, once the supplier has replaced them. Those shards would otherwise count
+// the edge's last seats and sales beside the ones that it reports to the supplier.
+func (l *SpendLimiter) leaveFormerSuppliers(now clock.Millis) {
+	if !l.IsConfirmed(now) || l.seats.open(l.supplier.shard).rate == 0 {
+		return
+	}
+	l.seats = slices.DeleteFunc(l.seats, func(stock seatStock) bool {
+		if stock.shard == l.supplier.shard {
+			return false
+		}
+		last := &message.CreditRequest{
+			Shard: uint32(stock.shard), Incarnation: l.env.Incarnation, StartedAtMs: int64(l.env.StartedAt), SentAtMs: int64(now), Audience: &message.Audience{},
+		}
+		for _, replica := range l.model.Topology.Shards[stock.shard].Replicas {
+			l.env.Send(replica, last)
+		}
+		return true
+	})
 }
 
 func (l *SpendLimiter) buildRequest(now clock.Millis) *message.CreditRequest {

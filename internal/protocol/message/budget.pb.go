@@ -607,7 +607,8 @@ type CreditRequest struct {
 	// lacking is the credit that the edge asks for.
 	Lacking *Schedule `protobuf:"bytes,6,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	// pool_rate is the highest rate of the credit that it holds.
-	PoolRate int64        `protobuf:"varint,7,opt,name=pool_rate,json=poolRate,proto3" json:"pool_rate,omitempty"`
+	PoolRate int64 `protobuf:"varint,7,opt,name=pool_rate,json=poolRate,proto3" json:"pool_rate,omitempty"`
+	// audience is empty in the last request to a former supplier, which gets no reply.
 	Audience *Audience    `protobuf:"bytes,8,opt,name=audience,proto3" json:"audience,omitempty"`
 	Arrivals *ArrivalSums `protobuf:"bytes,9,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
 	// accepted_request_ms is the request_ms of the last Credit that it has accepted.

@@ -122,6 +122,10 @@ func (a *shardAccount) getSeatLimit(instant clock.Millis) (highest int64) {
 }
 
 func (w *budgetWatcher) recordCreditRequest(m *cluster.Message, request *message.CreditRequest) {
+	if request.Audience.GetEdgeCount() == 0 {
+		// The last request to a former supplier says nothing about the edge.
+		return
+	}
 	id := player.NewClockID(request.Incarnation)
 	if w.edges[id] == nil {
 		w.edges[id] = &edgeAccount{process: m.From, firstSentAt: m.SentAt, firstVersion: request.SettingsVersion}
