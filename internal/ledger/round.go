@@ -19,6 +19,8 @@ const (
 	checkpointDelay = 3 * clock.Second / 2
 	// meterCommitInterval is the period at which a round includes the meter's summary.
 	meterCommitInterval = 10 * clock.Second
+	// maxUnsummarizedGrowth is the growth of the audience from which a round includes it earlier, since a successor would miss the joiners.
+	maxUnsummarizedGrowth = 1.02
 	// maxRoundGap is the longest time between two rounds of a ledger that has no outage.
 	maxRoundGap = 3 * clock.Second
 	// steadyRetention is the part of a shard's demand that its slice keeps after each round, so that it outlasts a short dip.
@@ -46,6 +48,8 @@ type leadership struct {
 	outageReserve money.Fractional
 	// channelMicros sums the ChannelUsage messages since the last round.
 	channelMicros []int64
+	// summarizedRate is the audienceRate of the last round with a summary.
+	summarizedRate money.Rate
 	// recentRounds has one element for each round of the last spending.GrowthPeriod.
 	recentRounds []roundSample
 }
@@ -137,7 +141,8 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	round.Accounts = open.encode(version)
 	l.terms = l.buildTerms(state, now, freeMoney)
 	l.terms.Receipt = l.encodeReceipt(round, open)
-	if checkpoint-clock.Millis(state.meter.CheckpointMs) >= meterCommitInterval {
+	if checkpoint-clock.Millis(state.meter.CheckpointMs) >= meterCommitInterval || s.audienceRate > l.summarizedRate.Scale(maxUnsummarizedGrowth) {
+		l.summarizedRate = s.audienceRate
 		round.Meter = l.meter.encode()
 		round.Meter.Audience = l.audience.AudienceEstimate
 	}

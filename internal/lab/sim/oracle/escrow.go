@@ -11,6 +11,9 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// maxReplacedCount covers the rounds of the longest pause of a leader.
+const maxReplacedCount = 60
+
 // shardAccount is what the messages show of one account, across all leaders and restores of its shard.
 type shardAccount struct {
 	openedAtMs int64
@@ -19,6 +22,8 @@ type shardAccount struct {
 	// slices are those that the shard may sell from: the one that it has last acknowledged, and the later ones.
 	slices       []heldSlice
 	acknowledged int64
+	// replaced has the earlier ones, oldest first. A leader that has paused sends the replies of its last sale late.
+	replaced     []heldSlice
 	sold         rateSums
 	soldSeatRate int64
 	// heldSeatRate is the seats that the shard has last reported of its buyers.
@@ -32,6 +37,7 @@ type shardAccount struct {
 type heldSlice struct {
 	*message.Slice
 	secondRates
+	replacedAtMs int64
 }
 
 // edgeAccount is what the messages show of one edge process.
@@ -90,7 +96,13 @@ func (w *budgetWatcher) recordSliceRequest(request *message.SliceRequest) {
 	a.isClosed = false
 	a.heldSeatRate = request.Audience.SeatRate + request.UnreportedSeatRate
 	a.acknowledged = max(a.acknowledged, request.Version)
-	a.slices = slices.DeleteFunc(a.slices, func(s heldSlice) bool { return s.Version < a.acknowledged })
+	a.slices = slices.DeleteFunc(a.slices, func(s heldSlice) bool {
+		if s.Version < a.acknowledged {
+			s.replacedAtMs = request.SentAtMs
+			a.replaced = append(a.replaced[max(0, len(a.replaced)-maxReplacedCount):], s)
+		}
+		return s.Version < a.acknowledged
+	})
 }
 
 func (w *budgetWatcher) recordSlice(shard uint32, slice *message.Slice) {
@@ -99,7 +111,7 @@ func (w *budgetWatcher) recordSlice(shard uint32, slice *message.Slice) {
 		return
 	}
 	rates := decodeRates(slice.Schedule, findSecond(clock.Millis(slice.Version)))
-	a.slices, a.end = append(a.slices, heldSlice{slice, rates}), max(a.end, rates.getEnd())
+	a.slices, a.end = append(a.slices, heldSlice{Slice: slice, secondRates: rates}), max(a.end, rates.getEnd())
 	a.riseFactor *= max(1, slice.RiseFactor)
 }
 
@@ -152,6 +164,12 @@ func (w *budgetWatcher) recordSale(m *cluster.Message, credit *message.Credit) {
 		}
 	}
 	a := cmp.Or(w.findOpenAccount(credit.Shard), &shardAccount{})
+	seller := &shardAccount{slices: slices.Clip(a.slices)}
+	for _, slice := range a.replaced {
+		if slice.replacedAtMs > credit.RequestMs && m.Header.SentAtMs > credit.RequestMs+int64(clock.Second) {
+			seller.slices = append(seller.slices, slice)
+		}
+	}
 	now := findSecond(clock.Millis(m.Header.SentAtMs))
 	rates, isReported := decodeRates(credit.Schedule, findSecond(clock.Millis(credit.RequestMs))), false
 	for second := rates.first; second < rates.getEnd(); second++ {
@@ -161,7 +179,7 @@ func (w *budgetWatcher) recordSale(m *cluster.Message, credit *message.Credit) {
 		}
 		edge.bought.addRate(second, rate)
 		edge.end = max(edge.end, second+1)
-		if soldRate, limit := a.sold.addRate(second, rate), a.getSliceRate(second); soldRate > limit && second > now && !isReported {
+		if soldRate, limit := a.sold.addRate(second, rate), seller.getSliceRate(second); soldRate > limit && second > now && !isReported {
 			isReported = true
 			w.result.AddViolation(checker.Budget, "at %d ms, shard %d has sold a rate of %d for %d s later, and its slice has %d",
 				m.SentAt, credit.Shard, soldRate, second-now, limit)
@@ -169,7 +187,7 @@ func (w *budgetWatcher) recordSale(m *cluster.Message, credit *message.Credit) {
 	}
 	edge.boughtSeatRate += credit.SeatRate
 	a.soldSeatRate += credit.SeatRate
-	if limit := a.getSeatLimit(clock.Millis(credit.RequestMs) - clock.MaxSkew); credit.SeatRate > 0 && a.soldSeatRate > limit {
+	if limit := seller.getSeatLimit(clock.Millis(credit.RequestMs) - clock.MaxSkew); credit.SeatRate > 0 && a.soldSeatRate > limit {
 		w.result.AddViolation(checker.Budget, "at %d ms, shard %d has sold seats of %d, and its limit is %d", m.SentAt, credit.Shard, a.soldSeatRate, limit)
 	}
 }

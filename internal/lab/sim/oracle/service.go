@@ -65,7 +65,8 @@ func (w *budgetWatcher) sumReservedFloors() (total int64) {
 			total += s.tariff.computeHighestFloor(s)
 		}
 	}
-	return total
+	// A cut of the prices does not lower the floors of silent sessions.
+	return int64(float64(total) * w.spend.bill.multiplyRises(0))
 }
 
 func (w *budgetWatcher) checkConfirmations() {

@@ -175,12 +175,38 @@ func (w *spendWatcher) checkPendingCap(window topology.BudgetWindow, committed f
 // checkBounds checks that no round has counted less than the PoPs had billed. Pacing hides most such errors from the cap.
 func (w *spendWatcher) checkBounds() {
 	for _, bound := range w.bounds {
-		if lowest := w.bill.sumLowest(bound.fromSecond, bound.untilSecond); float64(bound.micros) < lowest {
+		if lowest := w.bill.sumLowest(bound.fromSecond, bound.untilSecond); float64(bound.micros) < lowest && float64(bound.micros) < lowest-w.sumHiddenSpend(bound.untilSecond) {
 			w.result.AddViolation(checker.Budget, "the ledger's bound for the seconds from %d to %d is %d micro-dollars, and the PoPs billed %.0f",
 				bound.fromSecond, bound.untilSecond, bound.micros, lowest)
 			return
 		}
 	}
+}
+
+// sumHiddenSpend returns the spend that the last rising readings up to untilSecond have left out. The ledger trusts those.
+func (w *spendWatcher) sumHiddenSpend(untilSecond int) (total float64) {
+	for id := range w.readings {
+		pop, hidden := topology.PopID(id), 0.0
+		var last *message.MeterReading
+		for _, reading := range w.readings[id].sent {
+			second := int((clock.Millis(reading.MeteredAtMs) - w.topology.Windows.Origin) / clock.Second)
+			if second > untilSecond || reading.MeteredAtMs <= last.GetMeteredAtMs() {
+				continue
+			}
+			if reading.MeterEpoch != w.readings[id].sent[0].MeterEpoch || reading.CumulativeBytes < last.GetCumulativeBytes() {
+				break
+			}
+			if reading.CumulativeBytes > last.GetCumulativeBytes() {
+				hidden = -float64(w.topology.Pops[pop].Price.CostOf(reading.CumulativeBytes))
+				for _, micros := range w.bill.initialMicros[:max(0, min(second, len(w.bill.initialMicros)))] {
+					hidden += float64(micros[pop])
+				}
+			}
+			last = reading
+		}
+		total += max(0, hidden)
+	}
+	return total
 }
 
 // checkCaps is the checker's test of each window, at the prices and caps that operators have set since the start.
