@@ -35,8 +35,9 @@ type budgetWatcher struct {
 	// lastSales has the RequestMs of the last credit.
 	lastSales map[saleKey]int64
 	// grants is by session.
-	grants  map[uint64]*sessionGrants
-	tariffs map[*topology.Topology]*tariff
+	grants     map[uint64]*sessionGrants
+	tariffs    map[*topology.Topology]*tariff
+	meterDelay clock.Millis
 	// tariffChangedAt is when an edge last changed its tariff. It may have valued any earlier grant at the previous one.
 	tariffChangedAt clock.Millis
 	// unadmittedAt is the true time of the last grant to a session that played without a floor.
@@ -58,6 +59,9 @@ func watchBudget(o *Oracle) *budgetWatcher {
 	w := &budgetWatcher{
 		Oracle: o, accounts: make([][]*shardAccount, len(o.topology.Shards)), edges: map[player.ClockID]*edgeAccount{}, lastSales: map[saleKey]int64{},
 		grants: map[uint64]*sessionGrants{}, tariffs: map[*topology.Topology]*tariff{}, roundTimes: map[int64]clock.Millis{},
+	}
+	if conditions := o.simulation.Scenario.Conditions; conditions != nil {
+		w.meterDelay = clock.FromDuration(conditions.GetMeterDelay())
 	}
 	o.simulation.Cluster.AddInterceptor(w.observeMessage)
 	o.simulation.OnRequest = append(o.simulation.OnRequest, w.recordRequests)

@@ -48,6 +48,8 @@ type edgeAccount struct {
 	// request is the newest one. maxSeatRate is the limit of the seats in the reply to it.
 	request     *message.CreditRequest
 	maxSeatRate int64
+	// lastRequests is by shard.
+	lastRequests map[uint32]*message.CreditRequest
 	// seatsRenewedAt is the time of the last request that was answered.
 	seatsRenewedAt clock.Millis
 	// terms are the newest that a shard has sent to the edge.
@@ -136,11 +138,12 @@ func (a *shardAccount) getSeatLimit(instant clock.Millis) (highest int64) {
 func (w *budgetWatcher) recordCreditRequest(m *cluster.Message, request *message.CreditRequest) {
 	id := player.NewClockID(request.Incarnation)
 	if w.edges[id] == nil {
-		w.edges[id] = &edgeAccount{process: m.From, firstSentAt: m.SentAt, firstVersion: request.SettingsVersion}
+		w.edges[id] = &edgeAccount{process: m.From, firstSentAt: m.SentAt, firstVersion: request.SettingsVersion, lastRequests: map[uint32]*message.CreditRequest{}}
 		w.edgeList = append(w.edgeList, w.edges[id])
 	}
 	if edge := w.edges[id]; request.SentAtMs > edge.request.GetSentAtMs() {
 		edge.request, edge.maxSeatRate = request, request.Audience.SeatRate
+		edge.lastRequests[request.Shard] = request
 		w.refreshTariff(edge)
 	}
 }

@@ -31,6 +31,9 @@ type sessionGrants struct {
 	floorRate int64
 	idleUntil clock.Millis
 	hasLeft   bool
+	// reservedRate is its highest floor that the ledger may still keep, until the true time reservedUntil.
+	reservedRate  int64
+	reservedUntil clock.Millis
 	// paid is an upper bound of the credit that the session has had. Its rates descend and its ends ascend.
 	paid []paidStep
 	// Before unpricedUntil, the session may hold a grant that precedes the oracle or the tariff.
@@ -152,6 +155,9 @@ func (w *budgetWatcher) recordGrant(s *sessionGrants, g issuedGrant) {
 		s.issuedAt, s.idleUntil, s.floorRate = g.at, g.at+g.IdleUntil-g.issuedAt, 0
 		if isEnforced {
 			s.floorRate = lowestFloor
+			if rate := t.computeHighestFloor(s); rate >= s.reservedRate || g.at >= s.reservedUntil {
+				s.reservedRate, s.reservedUntil = rate, max(s.idleUntil, g.at+w.meterDelay)+measuringTime
+			}
 		}
 		if s.floorRate > previousRate {
 			s.seatEdge, s.seatAt = edge, g.issuedAt

@@ -56,13 +56,11 @@ func (w *budgetWatcher) expectService(deadline clock.Millis) {
 // for all that the meters can have shown.
 func (w *budgetWatcher) sumReservedFloors() (total int64) {
 	now := w.simulation.Cluster.Now()
-	var meterDelay clock.Millis
-	if conditions := w.simulation.Scenario.Conditions; conditions != nil {
-		meterDelay = clock.FromDuration(conditions.GetMeterDelay())
-	}
 	for _, s := range w.grants {
-		if s.floorRate > 0 && now < max(s.idleUntil, s.issuedAt+meterDelay)+measuringTime {
-			total += s.tariff.computeHighestFloor(s)
+		if now < s.reservedUntil {
+			total += s.reservedRate
+		} else if s.floorRate > 0 && now < s.idleUntil+measuringTime {
+			total += s.floorRate
 		}
 	}
 	// A cut of the prices does not lower the floors of silent sessions.
@@ -93,7 +91,7 @@ func (w *budgetWatcher) sumEdges() (heldRate, requestedRate, floorRate, waitingC
 }
 
 // sumStranded returns the credit and the seats that the ledger must count although no running edge can use them: those of stopped
-// edges and closed accounts, those that a restore has lost, and what a rise of the costs has added. includesHeld adds the
+// edges, former suppliers and closed accounts, those that a restore has lost, and what a rise of the costs has added. includesHeld adds the
 // credit of the running edges.
 func (w *budgetWatcher) sumStranded(includesHeld bool) (credit secondRates, lastingRate int64) {
 	now := w.topology.Windows.Origin + w.simulation.Cluster.Now()
@@ -111,6 +109,11 @@ func (w *budgetWatcher) sumStranded(includesHeld bool) (credit secondRates, last
 		add(factor, edge.bought.getRate)
 		if !edge.isRunning() && now <= clock.Millis(edge.request.SentAtMs)+spending.PoolLength {
 			lastingRate += max(edge.request.Audience.SeatRate, edge.maxSeatRate)
+		}
+		for shard, request := range edge.lastRequests {
+			if shard != edge.request.Shard && now <= clock.Millis(request.SentAtMs)+spending.PoolLength {
+				lastingRate += request.Audience.SeatRate
+			}
 		}
 	}
 	// An account ends with the seats that the edges bought at the end of its last slice.
