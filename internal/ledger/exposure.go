@@ -49,10 +49,9 @@ func (l *Ledger) CheckAudienceRise(now clock.Millis, next *settings.Settings) er
 		exposedRate = max(exposedRate, a.sumSilentGatedRate(now, s.reported).Scale(topFactor-1))
 	}
 	priceFactor, floorFactor := weighRise(&rise, s.reported)
-	gatedRate := a.floorRate.Scale(getGatedShare(s.reported))
 	// A player that only its manifest limits moves to an added standard PoP without a seat.
 	manifestRise := a.manifestRate.Scale(rise.Manifest*rise.AddedFallback - 1)
-	isRise := exposedRate+a.floorRate.Scale(rise.Floor-1)+gatedRate.Scale(rise.AddedFallback-1)+manifestRise > 0
+	isRise := exposedRate+a.floorRate.Scale(rise.Floor*rise.AddedFallback-1)+manifestRise > 0
 	addedRate := a.floorRate.Scale(floorFactor-priceFactor) + (manifestRise + exposedRate).Scale(priceFactor)
 	windows := next.Topology.Windows
 	for window := windows.WindowAt(now); isRise && window <= windows.WindowAt(now)+1; window++ {
@@ -88,7 +87,7 @@ func weighRise(rise *spending.CostRise, reported *message.Audience) (priceFactor
 	if rate > 0 {
 		priceFactor = risenRate / rate
 	}
-	return priceFactor, rise.Floor * (priceFactor + getGatedShare(reported)*max(0, rise.Fallback-priceFactor))
+	return priceFactor, rise.Floor * max(priceFactor, rise.Fallback)
 }
 
 // applyRises converts the audience to the costs of the current settings. The rise of the floors that report is an arrival, so it counts
