@@ -18,7 +18,7 @@ func (f *fixture) buyCredit(sliceRate money.Rate) (rate money.Rate) {
 		OpenedAtMs: f.controller.machines[0].escrow.GetOpenedAtMs(), Version: now, Schedule: spending.NewConstant(sliceRate).Encode(),
 	}})
 	f.controller.Receive(f.now, "edge-1", &message.CreditRequest{
-		Incarnation: 9, SentAtMs: now, AcceptedRequestMs: now - 1, Lacking: spending.NewConstant(2 * sliceRate).Encode(), Audience: &message.Audience{},
+		Incarnation: 9, SentAtMs: now, AcceptedRequestMs: now - 1, Lacking: spending.NewConstant(2 * sliceRate).Encode(), Audience: &message.Audience{EdgeCount: 1},
 	})
 	f.run(clock.Second)
 	for _, sent := range roletest.Take[*message.Credit](f.outbox) {
