@@ -186,6 +186,7 @@ func (l *SpendLimiter) recordUnseenReport(c *SessionCharge, report *player.Repor
 }
 
 // recordUnadmittedReport makes an arrival of a session that plays although no edge has admitted it. It cannot wait for a seat.
+// It is no growth of the audience, which the pacing would extrapolate.
 func (l *SpendLimiter) recordUnadmittedReport(c *SessionCharge, report *player.Report) {
 	if c.lastingRate != 0 || report.Issuer != 0 || l.model.IsUnbounded(report.Kind, report.Path) {
 		return
@@ -193,7 +194,6 @@ func (l *SpendLimiter) recordUnadmittedReport(c *SessionCharge, report *player.R
 	floorRate := l.model.ComputeFloorRate(report, report.Path)
 	l.seats.take(floorRate)
 	batch := l.arrivals.OpenBatch()
-	batch.ViewerCount++
 	batch.FloorRate += int64(floorRate)
 	spending.OpenPopArrivals(batch, uint32(report.Path)).FloorRate += int64(floorRate)
 }
