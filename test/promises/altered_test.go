@@ -146,7 +146,8 @@ var alterations = []struct {
 	{"fallbacks", "ModuleFailsOverToAPremiumPop", func(r *record) {
 		r.Exchanges = append(r.Exchanges, exchange{IsFallback: true, MoveTo: findPop("cobalt-r0")})
 	}},
-	{"accounts", "CommittedExceedsTheCap", func(r *record) {
+	{"spend", "NoSpendIsReported", func(r *record) { r.Spend = nil }},
+	{"committed", "CommittedExceedsTheCap", func(r *record) {
 		r.BudgetSamples = append(slices.Clone(r.BudgetSamples), budgetSample{AsOfMs: r.EndMs, CommittedDollars: 1.01 * r.Writes[0].CapDollars})
 	}},
 	{"accounts", "CommittedIsATenthOfTheSpend", func(r *record) {

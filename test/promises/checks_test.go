@@ -33,7 +33,8 @@ var checks = map[string]func(*record) verdict{
 	"durability": checkDurability, "settings": checkSettings, "liveness": checkLiveness, "arrivals": checkArrivals, "commitments": checkCommitments,
 	"gates": checkGates, "overrides": checkOverrides, "stops": checkStops, "overload": checkOverload, "restore": checkRestore,
 	"bitrate": checkBitrate, "partitions": checkEdgePartitions, "fallbacks": checkFallbacks,
-	"accounts": checkAccounts, "unconfirmed": checkUnconfirmed, "holds": checkHolds, "continuity": checkContinuity, "joins": checkJoins,
+	"accounts": checkAccounts, "committed": checkCommitted, "spend": checkSpend,
+	"unconfirmed": checkUnconfirmed, "holds": checkHolds, "continuity": checkContinuity, "joins": checkJoins,
 }
 
 // playerState is what a session holds between two replies.

@@ -41,20 +41,11 @@ func (w *world) readSpend(ctx context.Context, client *admin.Client) bool {
 	return err == nil
 }
 
-// checkAccounts compares the figures of the status with the cap and the bill. The committed spend is within the cap
-// unless that is pending, and covers the bill so far. The spend of a window whose meters have reported is its bill.
-func checkAccounts(r *record) (v verdict) {
-	const (
-		// roundAgeMs covers the age of the round behind a status, and meterAgeMs that of the latest meter.
-		roundAgeMs = 5000
-		meterAgeMs = 30_000
-		// firstCutMs is the time for which the first write, which sets the highest cap of the run, may be pending.
-		firstCutMs = 30_000
-		// roundingRatio and maxSpendError are shares of the cap.
-		roundingRatio = 0.001
-		maxSpendError = 0.02
-	)
-	// billsUntil has the bill from time 0 until each second.
+// roundAgeMs covers the age of the round behind a status.
+const roundAgeMs = 5000
+
+// computeCumulativeBills returns the bill from time 0 until each second.
+func computeCumulativeBills(r *record) []float64 {
 	billsUntil := make([]float64, r.EndMs/1000+2)
 	computeCost := newDownloadPricer(r)
 	for _, d := range r.Downloads {
@@ -68,41 +59,75 @@ func checkAccounts(r *record) (v verdict) {
 	for second := 1; second < len(billsUntil); second++ {
 		billsUntil[second] += billsUntil[second-1]
 	}
-	var highestRatio, lowestSpentRatio float64
-	var pendingCount int
+	return billsUntil
+}
+
+// checkAccounts requires that the spent and the committed money of each status cover the bill so far.
+func checkAccounts(r *record) (v verdict) {
+	// roundingRatio and maxUndercount are shares of the cap.
+	const (
+		roundingRatio = 0.001
+		maxUndercount = 0.01
+	)
+	billsUntil := computeCumulativeBills(r)
+	var highestUndercount float64
 	for _, s := range r.BudgetSamples {
-		// The status calls any excess pending in a window with a cut, so only the first cut of the cap or a higher price excuses one.
-		isRepriced := slices.ContainsFunc(r.Writes, func(w write) bool { return w.RepricedProvider != "" && w.SentMs <= s.AsOfMs+roundAgeMs })
-		isExcused := s.AsOfMs < r.Writes[0].ReplyMs+firstCutMs && (s.IsCapPending || s.CapDollars > 1.5*r.Writes[0].CapDollars) || s.IsCapPending && isRepriced
-		ratio := s.CommittedDollars / r.Writes[0].CapDollars
-		if s.IsCapPending {
-			pendingCount++
-		}
-		if !isExcused {
-			highestRatio = max(highestRatio, ratio)
-			if ratio > 1+roundingRatio {
-				v.addViolation("%.4f of the cap is committed in %+v", ratio, s)
-			}
-		}
 		untilMs := min(s.AsOfMs-roundAgeMs, s.WindowStartMs+r.WindowMs, r.EndMs)
 		if s.WindowStartMs < 0 || untilMs <= s.WindowStartMs {
 			continue
 		}
 		bill := billsUntil[untilMs/1000] - billsUntil[s.WindowStartMs/1000]
-		lowestSpentRatio = min(lowestSpentRatio, (s.SpentDollars-bill)/s.CapDollars)
-		if s.CommittedDollars < bill-roundingRatio*s.CapDollars {
+		undercount := (bill - s.SpentDollars) / s.CapDollars
+		highestUndercount = max(highestUndercount, undercount)
+		if undercount > maxUndercount || s.CommittedDollars < bill-roundingRatio*s.CapDollars {
 			v.addViolation("the bill is already $%.6f in %+v", bill, s)
 		}
 	}
 	if len(r.BudgetSamples) == 0 {
 		v.addViolation("no status had a current budget")
 	}
-	v.summary = fmt.Sprintf("%d samples, %d pending; committed up to %.4f of the cap; spent up to %.4f of it below the bill; (steer spend - bill) / cap:",
-		len(r.BudgetSamples), pendingCount, highestRatio, math.Abs(lowestSpentRatio))
+	v.summary = fmt.Sprintf("%d samples; spent up to %.4f of the cap below the bill; %s", len(r.BudgetSamples), highestUndercount, checkCommitted(r).summary)
+	return v
+}
+
+// checkCommitted requires that the committed spend of each status is within the cap, unless that is pending. Random faults can
+// show the known issue status_overstates_commitment.
+func checkCommitted(r *record) (v verdict) {
+	const (
+		// firstCutMs is the time for which the first write, which sets the highest cap of the run, may be pending.
+		firstCutMs = 30_000
+		maxRatio   = 1.001
+	)
+	var highestRatio float64
+	for _, s := range r.BudgetSamples {
+		// The status calls any excess pending in a window with a cut, so only the first cut of the cap or a higher price excuses one.
+		isRepriced := slices.ContainsFunc(r.Writes, func(w write) bool { return w.RepricedProvider != "" && w.SentMs <= s.AsOfMs+roundAgeMs })
+		if s.AsOfMs < r.Writes[0].ReplyMs+firstCutMs && (s.IsCapPending || s.CapDollars > 1.5*r.Writes[0].CapDollars) || s.IsCapPending && isRepriced {
+			continue
+		}
+		ratio := s.CommittedDollars / r.Writes[0].CapDollars
+		highestRatio = max(highestRatio, ratio)
+		if ratio > maxRatio {
+			v.addViolation("%.4f of the cap is committed in %+v", ratio, s)
+		}
+	}
+	v.summary = fmt.Sprintf("committed up to %.4f of the cap", highestRatio)
+	return v
+}
+
+// checkSpend compares steer spend with the bill of the windows whose meters have reported. A gap in the readings can move spend
+// between windows, so the run must have none across the end of the last such window.
+func checkSpend(r *record) (v verdict) {
+	const (
+		meterAgeMs = 30_000
+		// maxError is a share of the cap.
+		maxError = 0.02
+	)
 	reported := map[int64]float64{}
 	for _, row := range r.Spend {
 		reported[(row.WindowStart.UnixMilli()-r.OriginUnixMs)/r.WindowMs] += row.Dollars
 	}
+	v.summary = "(steer spend - bill) / cap:"
 	var totalError float64
 	for window, bill := range computeBills(r) {
 		if int64(window+1)*r.WindowMs+meterAgeMs < r.EndMs {
@@ -111,8 +136,7 @@ func checkAccounts(r *record) (v verdict) {
 			v.summary += fmt.Sprintf(" %+.3f", share)
 		}
 	}
-	// A gap in the readings can move spend between windows. The last closed one has no successor in the sum.
-	if len(r.Blackouts) == 0 && r.Restore == nil && math.Abs(totalError) > maxSpendError {
+	if math.Abs(totalError) > maxError {
 		v.addViolation("steer spend differs from the bill of the closed windows by %+.3f of a cap", totalError)
 	}
 	return v

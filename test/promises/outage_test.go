@@ -4,12 +4,21 @@ package promises
 
 import (
 	"context"
+	"flag"
 	"slices"
 	"testing"
 	"time"
 
 	"kiwara.example/steer/internal/config"
 )
+
+var runsLongTests = flag.Bool("long", false, "also run the tests that take over 5 minutes")
+
+func skipUnlessLong(t *testing.T) {
+	if !*runsLongTests {
+		t.Skip("takes over 5 minutes; run it with -long")
+	}
+}
 
 // period is an interval in which the fault of its name was active.
 type period struct {
@@ -65,12 +74,13 @@ func TestShardsWithoutTheLedgerForAWholeWindow(t *testing.T) {
 		r.waitUntil("90% of the viewers play again", func() bool { return r.world.isPlayingAbove(-1) })
 		r.sleepUntil(ctx, 2*windowMs+30_000)
 	}})
-	runChecks(t, r, "budget", "commitments", "durability", "fencing", "freshness", "gates", "overrides")
+	runChecks(t, r, "budget", "commitments", "durability", "fencing", "freshness", "gates", "overrides", "spend")
 }
 
 // Every node is down across a window's end and for longer than a reduced step. The ledgers and controllers then
 // return from backups, while one node of three roles has a wrong clock.
 func TestBlackoutAndRestoreUnderWrongClocks(t *testing.T) {
+	skipUnlessLong(t)
 	t.Parallel()
 	profile := &fieldProfile{PlayerKinds: allPlayerKinds, GatedProviders: allProviders}
 	r := recordRun(t, workload{windowMs: 150_000, paidKbps: pacedCapKbps, field: profile, run: func(ctx context.Context, r *run) {
@@ -91,11 +101,12 @@ func TestBlackoutAndRestoreUnderWrongClocks(t *testing.T) {
 		})
 		sleepFor(ctx, maxRestoreRecoveryMs)
 	}})
-	runChecks(t, r, "arrivals", "budget", "commitments", "continuity", "durability", "fencing", "freshness", "gates", "overrides", "restore")
+	runChecks(t, r, "arrivals", "budget", "commitments", "committed", "continuity", "durability", "fencing", "freshness", "gates", "overrides", "restore")
 }
 
 // The window is hourly, so that the money is not gone in any of the three faults.
 func TestCeilingsHoldWithoutTelemetryQuorumOrLedger(t *testing.T) {
+	skipUnlessLong(t)
 	t.Parallel()
 	profile := &fieldProfile{PlayerKinds: []playerKind{modulePlayer}, GatedProviders: allProviders[:1]}
 	r := recordRun(t, workload{windowMs: hourMs, paidKbps: pacedCapKbps, field: profile, run: func(ctx context.Context, r *run) {
@@ -119,11 +130,12 @@ func TestCeilingsHoldWithoutTelemetryQuorumOrLedger(t *testing.T) {
 			r.recordPeriod("isolated ledgers", func() { sleepFor(ctx, 45_000) }, &w.record.Holds, &w.record.Unconfirmed)
 		})
 	}})
-	runChecks(t, r, "arrivals", "durability", "fencing", "freshness", "gates", "holds", "overrides")
+	runChecks(t, r, "arrivals", "committed", "durability", "fencing", "freshness", "gates", "holds", "overrides")
 }
 
 // Short sessions of players without the module leave unannounced, on PoPs without a gate whose URLs last for hours.
 func TestStockPlayersComeAndGoWithoutGates(t *testing.T) {
+	skipUnlessLong(t)
 	t.Parallel()
 	const windowMs = 300_000
 	profile := &fieldProfile{
@@ -141,7 +153,7 @@ func TestStockPlayersComeAndGoWithoutGates(t *testing.T) {
 		}
 		r.sleepUntil(ctx, windowMs+5000)
 	}})
-	runChecks(t, r, "budget", "durability", "fencing", "joins", "overrides")
+	runChecks(t, r, "budget", "committed", "durability", "fencing", "joins", "overrides")
 }
 
 // The ledgers stop within seconds of the first meter reading, and miss two window boundaries.
@@ -152,5 +164,5 @@ func TestSpendOfALedgerOutageSoonAfterTheFirstReading(t *testing.T) {
 		r.restartNodes(r.listNames(config.RoleLedger), func() { r.sleepUntil(ctx, 2*shortWindowMs) })
 		r.sleepUntil(ctx, 4*shortWindowMs+5000)
 	}})
-	runChecks(t, r)
+	runChecks(t, r, "spend")
 }

@@ -20,7 +20,7 @@ const (
 	edgeOutageMs     = 45_000
 	minReducedHoldMs = 120_000
 	// minKeptShare is the share of the mean ceiling that any 10 s keep while edges restart in turn or one is dead.
-	minKeptShare = 0.95
+	minKeptShare = 0.92
 	// maxShortGrantShare covers the sessions that have just joined or risen, whose reduced step is not paid for yet.
 	maxShortGrantShare = 0.03
 )

@@ -81,9 +81,9 @@ func TestSmallOverrunIsFoundOnRealProcesses(t *testing.T) {
 	// The nodes' binary is built by the test, so the overlay has to be in the environment.
 	t.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" -overlay="+writeOverlay(t, meterUndercount))
 	output, err := runGo(t, "test", "-tags", "extended", "-vet", "off", "-count", "1", "-run", "^TestBillStaysJustWithinTheCap", "./test/promises")
-	overrun := regexp.MustCompile(`the bill is 1\.0\d+ of the cap`).FindString(output)
-	if err == nil || overrun == "" {
-		t.Fatalf("the test did not fail with an overrun under 10%%:\n%s", output)
+	violation := regexp.MustCompile(`the bill is (1\.0\d+ of the cap|already .*)`).FindString(output)
+	if err == nil || violation == "" {
+		t.Fatalf("the test found neither an overrun under 10%% nor a spend below the bill:\n%s", output)
 	}
-	t.Log(overrun)
+	t.Log(violation)
 }
