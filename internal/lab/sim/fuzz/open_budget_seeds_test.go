@@ -34,3 +34,10 @@ func TestStatusCommitsAtMostTheCap(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "status_overstates_commitment", collectViolations(t, "the ledger's status has", plans))
 }
+
+// The meters of this plan are 15 minutes late, and its sessions are short.
+func TestJoinersReplaceDepartedSessionsBehindLateMeters(t *testing.T) {
+	t.Parallel()
+	plans := []*Plan{NewWholeWindowPlan(8).KeepFaults(nil)}
+	require.ExpectedFailure(t, "late_meters_keep_departed_floors", collectViolations(t, "stall or wait to join", plans))
+}

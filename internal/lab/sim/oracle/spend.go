@@ -20,6 +20,8 @@ import (
 const (
 	// maxReadingDelay is the longest delay at which no later reading can overtake one.
 	maxReadingDelay = 150
+	// maxCheckpointAge is how much of the time before a round the spend in the status may lack.
+	maxCheckpointAge = 3 * clock.Second
 	// countingTime covers a session's next report, its edge's count of the sessions, and the way to a round.
 	countingTime = 5 * clock.Second
 )
@@ -83,6 +85,7 @@ func (w *spendWatcher) observeLeader() {
 	w.term = status.Ledger.GetTerm()
 	w.leader = c.FindLeader(config.RoleLedger, 0)
 	if isSteady {
+		w.recordSpent(status.Ledger)
 		if w.checksStatus {
 			w.checkStatus(leader, status.Ledger)
 		}
@@ -129,6 +132,17 @@ func (w *spendWatcher) recordBound(sentAt clock.Millis, receipt *message.Receipt
 	until := clock.Millis(receipt.RoundAtMs) - w.topology.Windows.Origin - spending.Guard
 	if start := until - until%length; until > 0 {
 		w.bounds = append(w.bounds, spendBound{int(start/clock.Second) + 1, int(min(until, sentAt) / clock.Second), receipt.SpentBoundMicros})
+	}
+}
+
+// recordSpent adds the spend that steer status shows as a bound. Unlike a round's, it has no tokens that could hide an error of the
+// meter. It only estimates the spend of manifests.
+func (w *spendWatcher) recordSpent(status *message.LedgerStatus) {
+	windows := w.topology.Windows
+	start := windows.StartOf(topology.BudgetWindow(status.Window)) - windows.Origin
+	until := min(clock.Millis(status.RoundAtMs)-windows.Origin, w.simulation.Cluster.Now()) - maxCheckpointAge
+	if until > start && w.simulation.Scenario.Conditions == nil {
+		w.bounds = append(w.bounds, spendBound{int(start/clock.Second) + 1, int(until / clock.Second), status.SpentMicros})
 	}
 }
 

@@ -66,7 +66,7 @@ func (t *tariff) computeHighestFloor(s *sessionGrants) int64 {
 		kbps = max(kbps, spending.ComputeRetryKbps(channel))
 	}
 	if s.kind == player.Module {
-		return int64(price) * (kbps + channel.ReloadBilledKbps)
+		kbps += channel.ReloadBilledKbps
 	}
 	for _, pop := range t.Regions[s.cohort.Region()].Pops {
 		if !t.Pops[pop].Premium {
