@@ -127,6 +127,24 @@ func (m *meter) countSilences(reported *message.Audience) {
 		}
 		m.expireSilences(topology.PopID(id))
 	}
+	cancelMoves(floors, m.checkpoint)
+}
+
+// cancelMoves takes the growth that nothing explains on one PoP for the sessions that have just fallen silent on the others.
+func cancelMoves(silences []*silence, instant clock.Millis) {
+	index := 0
+	for _, target := range silences {
+		for target.earlyRate > 0 && index < len(silences) {
+			source := silences[index]
+			if last := len(source.entries) - 1; last < 0 || source.entries[last].at < instant-duplicateLength {
+				index++
+			} else {
+				movedRate := min(target.earlyRate, source.entries[last].rate)
+				source.remove(instant, movedRate)
+				target.earlyRate -= movedRate
+			}
+		}
+	}
 }
 
 // findSilentWait returns how long the silent sessions of id count without a measurement.

@@ -117,24 +117,25 @@ func (m *meter) sumChargedRates() (total money.Rate) {
 type usage struct {
 	// spendRate is the current spend rate at the mean size of the segments. unseenRate is its part that no report shows.
 	spendRate, unseenRate money.Rate
-	// unexplainedRate is the recent spend that neither the reports nor unseenRate explain.
+	// unexplainedRate is the lasting spend that neither the reports nor unseenRate explain.
 	unexplainedRate money.Rate
 	// unmeasuredRate is the silent floors whose meters have not measured them yet.
 	unmeasuredRate money.Rate
 }
 
 func (m *meter) sumUsage() (total usage) {
-	var usedRate, offsetRate, currentRate, soldRate, modeledRate money.Rate
+	var usedRate, offsetRate, currentRate, unusedRate, modeledRate money.Rate
 	for id := range m.pops {
 		pop := &m.pops[id]
 		u := &pop.usage
 		popUsedRate := pop.charges.sumFields(m.checkpoint-ratePeriod, m.checkpoint).used.RateOver(ratePeriod)
 		unseenRate := max(u.getUnseenRate(), -popUsedRate)
 		usedRate += popUsedRate
-		soldRate += u.soldRate
+		unusedRate += max(0, u.soldRate-m.getUsedRate(topology.PopID(id)))
 		modeledRate += money.Rate(u.modeledRate)
 		offsetRate += unseenRate
-		unexplainedRate := money.Rate(u.fastOffsetRate - max(u.offsetRate, -u.modeledRate))
+		lowestRate, _ := u.findOffsetRange()
+		unexplainedRate := money.Rate(lowestRate - max(u.offsetRate, -u.modeledRate))
 		if m.checkpoint > m.incompleteUntil+2*offsetLength {
 			// Large segments are the likelier cause while no sessions are missing.
 			unexplainedRate -= (popUsedRate + unseenRate).Scale(m.model.PeakFactor - 1)
@@ -147,7 +148,7 @@ func (m *meter) sumUsage() (total usage) {
 		currentRate += unseenRate
 	}
 	// Large segments cost more than the reported use. Credit has paid for that, so it counts only as far as unseen arrivals explain it.
-	total.unseenRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)), offsetRate-max((usedRate+total.unexplainedRate).Scale(useTolerance), soldRate-usedRate))
+	total.unseenRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)), offsetRate-max((usedRate+total.unexplainedRate).Scale(useTolerance), unusedRate))
 	// A difference that no segment size can cause counts at once.
 	noiseRate := (usedRate + max(0, offsetRate)).Scale(m.model.PeakFactor - 1)
 	total.spendRate = max(0, usedRate+min(max(offsetRate, currentRate-noiseRate), currentRate+noiseRate))
