@@ -71,6 +71,7 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [Channels](channels.md)
 - [Accepting what packagers write](packager-input.md)
 - [URL signing](url-signing.md)
+- [Shared playlists](shared-playlists.md)
 - [Reading and identifying log lines](log-lines.md)
 
 ## Operation
@@ -92,6 +93,8 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [The baseline](baseline.md)
 - [Runs on real processes and machines](real-process-runs.md)
 - [Runs on real machines](real-machines.md)
+- [The load generator of direct viewers](load-generator.md)
+- [Where the time goes at full size](time-table.md)
 - [Independent check](independent-check.md)
 - [Operator trial](operator-trial.md)
 - [The status fixes in a browser](dashboard-trial.md)

@@ -137,6 +137,18 @@ func (f *fixture) failSale(fault int) {
 	f.electLeader()
 }
 
+func TestEdgeThatGetsNoRepliesBuysOnce(t *testing.T) {
+	f := newFixture()
+	for range 10 {
+		request := f.buildRequest(2, spending.NewConstant(100), 0)
+		request.AcceptedRequestMs = 0
+		f.RecordRequest(f.now, "edge-2", request)
+		if replies := f.sell(); len(replies) != 1 || spending.DecodeSchedule(f.state.Allocated).RateAt(f.now) != 100 {
+			t.Fatalf("the replies are %v and the state is %v, expected the reply of one sale of 100", replies, f.state)
+		}
+	}
+}
+
 func TestReplyFollowsTheCommitAndIsSentOnce(t *testing.T) {
 	f := newFixture()
 	request := f.buildRequest(1, spending.NewConstant(100), 0)
