@@ -178,8 +178,8 @@ func getGatedShare(reported *message.Audience) float64 {
 }
 
 // countManifests sets manifestRate from the reports, and from unseenRate, which only the meters show. A fall beyond the usual departures
-// counts as a pause. arrivedRate is the recent joiners, which may be in neither.
-func (a *audience) countManifests(now, elapsed clock.Millis, reported *message.Audience, unseenRate, arrivedRate money.Rate) {
+// counts as a pause. recentRate includes the joiners that neither shows yet.
+func (a *audience) countManifests(now, elapsed clock.Millis, reported *message.Audience, unseenRate, recentRate money.Rate) {
 	a.measuredRate = money.Rate(reported.ManifestRate) + unseenRate
 	// A run of large segments must not count as the level to which a pause returns.
 	growthRate := money.Rate(max(0, a.ManifestRate-a.lastArrivalsRate))
@@ -187,7 +187,7 @@ func (a *audience) countManifests(now, elapsed clock.Millis, reported *message.A
 	a.meanRate = min(a.meanRate+growthRate, max(a.meanRate, a.measuredRate))
 	a.meanRate += (a.measuredRate - a.meanRate).Scale(1 - math.Exp(-float64(elapsed)/float64(meanLength)))
 	peakRate := money.Rate(updatePeak(a.ManifestPeak, now, pauseLength, int64(min(a.meanRate, money.Rate(a.ManifestRate)))))
-	a.manifestRate = max(a.measuredRate, min(max(peakRate, a.measuredRate+arrivedRate), money.Rate(a.ManifestRate)))
+	a.manifestRate = max(a.measuredRate, min(max(peakRate, recentRate), money.Rate(a.ManifestRate)))
 	a.manifestRate += min(a.manifestRate, money.Rate(a.ManifestRate)).Scale(manifestMargin - 1)
 	a.unseenCount = numeric.DivideOrZero(min(float64(unseenRate), a.ManifestRate)*a.ManifestCount, a.ManifestRate)
 }

@@ -48,18 +48,22 @@ type roundSample struct {
 	at clock.Millis
 	// viewerCount is the reporting sessions. joinCount is those that have arrived since the previous round.
 	viewerCount, joinCount int64
-	// manifestRate is that of those arrivals.
-	manifestRate money.Rate
-	unspendable  money.Fractional
+	// manifestRate is that of those arrivals, and measuredRate that of all manifests before them.
+	manifestRate, measuredRate money.Rate
+	unspendable                money.Fractional
 }
 
 func (l *leadership) recordSample(now clock.Millis, reported *message.Audience) {
 	l.recentRounds = slices.DeleteFunc(l.recentRounds, func(sample roundSample) bool { return now-sample.at > spending.GrowthPeriod })
-	l.recentRounds = append(l.recentRounds, roundSample{at: now, viewerCount: reported.ViewerCount, joinCount: l.arrivals.ViewerCount, manifestRate: money.Rate(l.arrivals.ManifestRate)})
+	l.recentRounds = append(l.recentRounds, roundSample{
+		at: now, viewerCount: reported.ViewerCount, joinCount: l.arrivals.ViewerCount, manifestRate: money.Rate(l.arrivals.ManifestRate),
+		measuredRate: l.audience.measuredRate,
+	})
 }
 
-// sumRecentManifests returns the manifests of the arrivals that the reports may still lack.
-func (l *leadership) sumRecentManifests() (total money.Rate) {
+// sumRecentManifests returns the manifests of some seconds ago and those that have arrived since, which the reports may still lack.
+func (l *leadership) sumRecentManifests() money.Rate {
+	total := l.recentRounds[0].measuredRate
 	for _, sample := range l.recentRounds {
 		total += sample.manifestRate
 	}

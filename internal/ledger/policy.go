@@ -18,6 +18,9 @@ const (
 	// falls to nothing at scarceShare, beyond which a new audience would not fit beside the present one.
 	ampleShare  = 0.35
 	scarceShare = 0.45
+	// That share is the audience's recent peak, which keeps peakRetention after each round. The end of silent floors would otherwise
+	// lengthen the next ones.
+	peakRetention = 0.99
 	// The spare seats let the audience double, and take spareSurplusShare of the cap's rate that no session needs. The first part has
 	// at most maxSpareShare of what the audience leaves of the cap, since it competes with the ceilings' reserves.
 	spareAudienceShare = 1.1
@@ -81,8 +84,9 @@ func (l *leadership) buildTerms(state *State, now clock.Millis, freeMoney money.
 	likelySpend := s.spent - s.estimated + min(s.estimated, l.meter.estimateUnmeteredSpend(current.window)+s.estimated/4)
 	affordableRate := (current.limit - likelySpend + sustainableRate.FractionalCostOver(laterLength)).RateOver(current.until - current.from + laterLength)
 	affordableRate = max(1, min(affordableRate, sustainableRate))
+	l.peakAudienceRate = max(s.audienceRate, l.peakAudienceRate.Scale(peakRetention))
 	terms := &message.BudgetTerms{
-		RoundAtMs: int64(now), IdleLengthMs: int64(computeIdleLength(state, now, s.audienceRate)),
+		RoundAtMs: int64(now), IdleLengthMs: int64(computeIdleLength(state, now, l.peakAudienceRate)),
 		ReservedShare: numeric.DivideOrZero(s.audienceRate, affordableRate), PaceShare: l.computePaceShare(),
 	}
 	if l.meter.isUnmeasurable() {

@@ -42,6 +42,8 @@ type leadership struct {
 	// settlement and terms belong to the last round.
 	settlement settlement
 	terms      *message.BudgetTerms
+	// peakAudienceRate is a decaying maximum of Round.AudienceRate.
+	peakAudienceRate money.Rate
 	// outageReserve is the money that the pacing withholds for an outage of the ledger.
 	outageReserve money.Fractional
 	// channelMicros sums the ChannelUsage messages since the last round.

@@ -124,13 +124,14 @@ type usage struct {
 }
 
 func (m *meter) sumUsage() (total usage) {
-	var usedRate, offsetRate, currentRate, unusedRate, modeledRate money.Rate
+	var usedRate, offsetRate, currentRate, recentRate, unusedRate, modeledRate money.Rate
 	for id := range m.pops {
 		pop := &m.pops[id]
 		u := &pop.usage
 		popUsedRate := pop.charges.sumFields(m.checkpoint-ratePeriod, m.checkpoint).used.RateOver(ratePeriod)
 		unseenRate := max(u.getUnseenRate(), -popUsedRate)
 		usedRate += popUsedRate
+		recentRate += popUsedRate + money.Rate(max(0, u.fastOffsetRate))
 		unusedRate += max(0, u.soldRate-m.getUsedRate(topology.PopID(id)))
 		modeledRate += money.Rate(u.modeledRate)
 		offsetRate += unseenRate
@@ -148,7 +149,7 @@ func (m *meter) sumUsage() (total usage) {
 		currentRate += unseenRate
 	}
 	// Large segments cost more than the reported use. Credit has paid for that, so it counts only as far as unseen arrivals explain it.
-	total.unseenRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)), offsetRate-max((usedRate+total.unexplainedRate).Scale(useTolerance), unusedRate))
+	total.unseenRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)), offsetRate-max(recentRate.Scale(useTolerance), unusedRate))
 	// A difference that no segment size can cause counts at once.
 	noiseRate := (usedRate + max(0, offsetRate)).Scale(m.model.PeakFactor - 1)
 	total.spendRate = max(0, usedRate+min(max(offsetRate, currentRate-noiseRate), currentRate+noiseRate))
