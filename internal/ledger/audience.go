@@ -38,10 +38,10 @@ type audience struct {
 	*message.AudienceEstimate
 	// floorRate and manifestRate are the results of the last update. measuredRate is the latter without the paused players and the margin.
 	floorRate, manifestRate, measuredRate money.Rate
-	// meanRate is measuredRate without the noise of the segments' sizes. lastArrivalsRate is ManifestRate at the last update.
+	// meanRate is measuredRate without the overhead and the noise of the segments' sizes. lastArrivalsRate is ManifestRate at the last update.
 	meanRate         money.Rate
 	lastArrivalsRate float64
-	// overheadRate is that of the last update. playingRate is its rise while silent floors were held.
+	// overheadRate is the unseen spend that is no manifest's. playingRate is its rise while silent floors were held.
 	overheadRate, playingRate money.Rate
 	// unseenCount is the viewers that only the meters show.
 	unseenCount float64
@@ -112,7 +112,7 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 		}
 	}
 	// The silent sessions that play on become overhead, which manifestRate reserves.
-	overheadRate := a.findOverheadRate(measured.unseenRate)
+	overheadRate := max(measured.unseenRate-money.Rate(a.ManifestRate), min(heldRate+endedRate, measured.unseenRate-measured.passiveRate))
 	a.playingRate, a.overheadRate = min(max(a.playingRate+overheadRate-a.overheadRate, 0), heldRate), overheadRate
 	unmeasuredRate := min(heldRate+endedRate, measured.unmeasuredRate)
 	shownRate := min(measured.unexplainedRate.Scale(unexplainedFloorFactor), max(0, heldRate+endedRate-unmeasuredRate-overheadRate))
@@ -121,11 +121,6 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 	if lengths.isWorstCase {
 		a.floorRate = money.Rate(a.ActiveRate) + max(keptRate, heldRate)
 	}
-}
-
-// findOverheadRate returns the part of unseenRate that no arrival with a manifest explains.
-func (a *audience) findOverheadRate(unseenRate money.Rate) money.Rate {
-	return max(0, unseenRate-money.Rate(a.ManifestRate))
 }
 
 // addSilent rounds the end up, so that the number of entries does not depend on length.
@@ -181,14 +176,16 @@ func getGatedShare(reported *message.Audience) float64 {
 // counts as a pause. recentRate includes the joiners that neither shows yet.
 func (a *audience) countManifests(now, elapsed clock.Millis, reported *message.Audience, unseenRate, recentRate money.Rate) {
 	a.measuredRate = money.Rate(reported.ManifestRate) + unseenRate
+	// Overhead must not hide a pause.
+	playingRate := a.measuredRate - a.overheadRate
 	// A run of large segments must not count as the level to which a pause returns.
 	growthRate := money.Rate(max(0, a.ManifestRate-a.lastArrivalsRate))
 	a.lastArrivalsRate = a.ManifestRate
-	a.meanRate = min(a.meanRate+growthRate, max(a.meanRate, a.measuredRate))
-	a.meanRate += (a.measuredRate - a.meanRate).Scale(1 - math.Exp(-float64(elapsed)/float64(meanLength)))
+	a.meanRate = min(a.meanRate+growthRate, max(a.meanRate, playingRate, recentRate))
+	a.meanRate += (playingRate - a.meanRate).Scale(1 - math.Exp(-float64(elapsed)/float64(meanLength)))
 	peakRate := money.Rate(updatePeak(a.ManifestPeak, now, pauseLength, int64(min(a.meanRate, money.Rate(a.ManifestRate)))))
-	a.manifestRate = max(a.measuredRate, min(max(peakRate, recentRate), money.Rate(a.ManifestRate)))
-	a.manifestRate += min(a.manifestRate, money.Rate(a.ManifestRate)).Scale(manifestMargin - 1)
+	a.manifestRate = max(playingRate, min(max(peakRate, recentRate), money.Rate(a.ManifestRate)))
+	a.manifestRate += min(a.manifestRate, money.Rate(a.ManifestRate)).Scale(manifestMargin-1) + a.overheadRate
 	a.unseenCount = numeric.DivideOrZero(min(float64(unseenRate), a.ManifestRate)*a.ManifestCount, a.ManifestRate)
 }
 

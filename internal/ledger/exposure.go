@@ -50,7 +50,7 @@ func (l *Ledger) CheckAudienceRise(now clock.Millis, next *settings.Settings) er
 	}
 	priceFactor, floorFactor := weighRise(&rise, s.reported)
 	// A player that only its manifest limits moves to an added standard PoP without a seat.
-	manifestRise := a.manifestRate.Scale(rise.Manifest*rise.AddedFallback - 1)
+	manifestRise := (a.manifestRate - a.overheadRate).Scale(rise.Manifest*rise.AddedFallback - 1)
 	isRise := exposedRate+a.floorRate.Scale(rise.Floor*rise.AddedFallback-1)+manifestRise > 0
 	addedRate := a.floorRate.Scale(floorFactor-priceFactor) + (manifestRise + exposedRate).Scale(priceFactor)
 	windows := next.Topology.Windows

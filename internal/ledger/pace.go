@@ -57,7 +57,7 @@ func (l *leadership) recordSample(now clock.Millis, reported *message.Audience) 
 	l.recentRounds = slices.DeleteFunc(l.recentRounds, func(sample roundSample) bool { return now-sample.at > spending.GrowthPeriod })
 	l.recentRounds = append(l.recentRounds, roundSample{
 		at: now, viewerCount: reported.ViewerCount, joinCount: l.arrivals.ViewerCount, manifestRate: money.Rate(l.arrivals.ManifestRate),
-		measuredRate: l.audience.measuredRate,
+		measuredRate: l.audience.measuredRate - l.audience.overheadRate,
 	})
 }
 

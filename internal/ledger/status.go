@@ -51,8 +51,7 @@ func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		ledger.ExcessMicros = int64(cmp.Or(l.computeExcess(window), l.computeExcess(window-1)))
 		ledger.EstimatedMicros = int64(current.Estimated)
 		s, a := &l.leadership.settlement, &l.leadership.audience
-		overheadRate := a.findOverheadRate(s.usage.unseenRate)
-		ledger.UncontrolledMicros = int64((money.Rate(s.reported.UnsteeredRate) + overheadRate).CostOver(windows.Length))
+		ledger.UncontrolledMicros = int64((money.Rate(s.reported.UnsteeredRate) + a.overheadRate).CostOver(windows.Length))
 		ledger.EnforcedViewerCount = s.reported.ViewerCount - s.reported.ManifestCount
 		ledger.ManifestViewerCount = s.reported.ManifestCount + int64(a.unseenCount)
 		ledger.CommittedMicros = int64(current.Committed)

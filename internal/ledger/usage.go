@@ -117,6 +117,8 @@ func (m *meter) sumChargedRates() (total money.Rate) {
 type usage struct {
 	// spendRate is the current spend rate at the mean size of the segments. unseenRate is its part that no report shows.
 	spendRate, unseenRate money.Rate
+	// passiveRate is the part of unseenRate that unseen arrivals explain.
+	passiveRate money.Rate
 	// unexplainedRate is the lasting spend that neither the reports nor unseenRate explain.
 	unexplainedRate money.Rate
 	// unmeasuredRate is the silent floors whose meters have not measured them yet.
@@ -149,7 +151,8 @@ func (m *meter) sumUsage() (total usage) {
 		currentRate += unseenRate
 	}
 	// Large segments cost more than the reported use. Credit has paid for that, so it counts only as far as unseen arrivals explain it.
-	total.unseenRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)), offsetRate-max(recentRate.Scale(useTolerance), unusedRate))
+	total.passiveRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)))
+	total.unseenRate = max(total.passiveRate, offsetRate-max(recentRate.Scale(useTolerance), unusedRate))
 	// A difference that no segment size can cause counts at once.
 	noiseRate := (usedRate + max(0, offsetRate)).Scale(m.model.PeakFactor - 1)
 	total.spendRate = max(0, usedRate+min(max(offsetRate, currentRate-noiseRate), currentRate+noiseRate))
