@@ -371,13 +371,9 @@ func checkLiveness(r *record) (v verdict) {
 		}
 	}
 	expected := map[string][]string{"join": {"join"}, "raise": {"raise"}, "settings change": {"settings change"}}
-	var outageJoinCount int
 	replaySessions(r, func(before playerState, e exchange) {
 		if before.path == noPop && e.MoveTo != noPop {
 			observe("join", e.SentMs)
-			if e.SentMs > r.OutageStartMs && e.TakenMs < r.OutageEndMs {
-				outageJoinCount++
-			}
 		} else if isRaise(before, e) {
 			observe("raise", e.SentMs)
 		}
@@ -395,6 +391,7 @@ func checkLiveness(r *record) (v verdict) {
 	for index := range shardCount * len(edgeNames) {
 		expected["fresh batches"] = append(expected["fresh batches"], fmt.Sprintf("fresh batch of shard %d at %s", index%shardCount, edgeNames[index/shardCount]))
 	}
+	outageJoinCount := countOutageJoins(r)
 	if outageJoinCount == 0 {
 		v.addViolation("nobody joined while all controllers and ledgers were down")
 	}
@@ -412,4 +409,14 @@ func checkLiveness(r *record) (v verdict) {
 	}
 	v.summary = strings.TrimSuffix(v.summary, ",")
 	return v
+}
+
+// countOutageJoins returns the number of joins while all controllers and ledgers were down.
+func countOutageJoins(r *record) (joinCount int) {
+	replaySessions(r, func(before playerState, e exchange) {
+		if before.path == noPop && e.MoveTo != noPop && e.SentMs > r.OutageStartMs && e.TakenMs < r.OutageEndMs {
+			joinCount++
+		}
+	})
+	return joinCount
 }

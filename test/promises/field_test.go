@@ -4,6 +4,7 @@ package promises
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -37,6 +38,13 @@ func TestGatedPlayersUnderFaults(t *testing.T) {
 	r := recordRun(t, workload{windowMs: shortWindowMs, paidKbps: capKbps, field: profile, run: runAllFaults})
 	runChecks(t, r, slices.Concat(fieldChecks, []string{"gates", "liveness"})...)
 	checkRecovery(t, r)
+	t.Run("TargetJoins", func(t *testing.T) {
+		var violation error
+		if joinCount, addedCount := countOutageJoins(r), *viewerCount/4*(phaseCount-earlyPhaseCount)/phaseCount; joinCount < addedCount {
+			violation = fmt.Errorf("%d of %d viewers joined without controllers and ledgers, although the cap pays for all", joinCount, addedCount)
+		}
+		require.ExpectedFailure(t, "few_seats_without_shards", violation)
+	})
 }
 
 // One provider has a gate. Another has none, a late meter, and a PoP with a declared headroom. A player without

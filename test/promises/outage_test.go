@@ -77,6 +77,22 @@ func TestShardsWithoutTheLedgerForAWholeWindow(t *testing.T) {
 	runChecks(t, r, "budget", "commitments", "durability", "fencing", "freshness", "gates", "overrides", "spend")
 }
 
+// The joiners arrive only after every confirmation and ceiling from before the outage has expired.
+func TestViewersJoinLateInAnOutageOfControllersAndLedgers(t *testing.T) {
+	t.Parallel()
+	profile := &fieldProfile{PlayerKinds: allPlayerKinds, GatedProviders: allProviders}
+	r := recordRun(t, workload{windowMs: shortWindowMs, paidKbps: capKbps, field: profile, run: func(ctx context.Context, r *run) {
+		r.waitForPlayback(3)
+		r.stopControllersAndLedgers(func() {
+			sleepFor(ctx, 15_000)
+			lateMs := r.world.getTimeMs()
+			r.startPlayers(ctx, earlyPhaseCount, phaseCount)
+			r.waitForWorld("a viewer has joined 15 s into the outage", func() bool { return r.world.joinedMs > lateMs })
+		})
+	}})
+	runChecks(t, r, "budget")
+}
+
 // Every node is down across a window's end and for longer than a reduced step. The ledgers and controllers then
 // return from backups, while one node of three roles has a wrong clock.
 func TestBlackoutAndRestoreUnderWrongClocks(t *testing.T) {

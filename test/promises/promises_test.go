@@ -326,7 +326,7 @@ func (r *run) stopControllersAndLedgers(growAudience func()) {
 		}
 		growAudience()
 		r.waitForWorld("viewers have joined, and a window has passed, without controllers and ledgers", func() bool {
-			return w.joinedMs > startMs+8000 && w.getTimeMs()/w.record.WindowMs > startMs/w.record.WindowMs+1
+			return w.joinedMs > startMs && w.getTimeMs()/w.record.WindowMs > startMs/w.record.WindowMs+1
 		})
 		w.update(func() {
 			w.record.OutageStartMs = startMs
