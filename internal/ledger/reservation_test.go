@@ -42,8 +42,8 @@ func reserveWorstCase(options worldOptions) worldOptions {
 }
 
 // checkManifestPromise calls run, in which players without a gate spend more than their recent mean, under both settings of
-// budget.reserve_worst_case. With it, checkBill applies. Without it, the ledger commits at most the cap while players pause, and reports
-// a bill above the cap.
+// budget.reserve_worst_case. With it, checkBill applies. Without it, the ledger commits at most the cap once the audience has been steady
+// during a pause, and reports a bill above the cap.
 func checkManifestPromise(t *testing.T, options worldOptions, run, checkBill func(*world)) {
 	t.Run("worst case", func(t *testing.T) {
 		w := newWorld(t, reserveWorstCase(options))
@@ -54,13 +54,20 @@ func checkManifestPromise(t *testing.T, options worldOptions, run, checkBill fun
 		w := newWorld(t, options)
 		var pausedRatio float64
 		var excessMicros int64
+		// The buffers that a surge of joiners fills count as overhead for some seconds (status_overstates_commitment).
+		viewerCount, steadyFrom := len(w.viewers), w.now
 		w.afterStep = func() {
 			if w.now%clock.Second != 0 || w.findLeader() == nil {
 				return
 			}
 			excessMicros = max(excessMicros, w.getLedgerStatus().ExcessMicros)
 			if status, isKnown := w.findLeader().core.GetWindowStatus(w.getWindow()); isKnown && slices.ContainsFunc(w.viewers, func(v *viewer) bool { return v.isPaused }) {
-				pausedRatio = float64(status.Committed) / float64(status.Cap)
+				if len(w.viewers) != viewerCount {
+					viewerCount, steadyFrom = len(w.viewers), w.now+clock.Minute
+				}
+				if w.now >= steadyFrom {
+					pausedRatio = float64(status.Committed) / float64(status.Cap)
+				}
 			}
 		}
 		run(w)

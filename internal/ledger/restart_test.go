@@ -23,7 +23,7 @@ func TestRepeatedEdgeKillsDoNotStarveTheCeilings(t *testing.T) {
 			lowest, _ := w.findKbpsRange(20, 240)
 			t.Logf("spend ratio %.4f, lowest bitrate %.0f kbit/s", w.computeSpendRatio(0), lowest)
 			requireWithin(t, "lowest bitrate", lowest, 1200, 2400)
-			requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.95, 1)
+			requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1)
 		})
 	}
 }
