@@ -106,7 +106,10 @@ func TestAcceptedRiseOfTheFloorsKeepsTheBillWithinTheCap(t *testing.T) {
 
 func TestChangeThatRaisesNoFloorBeyondItsPricesIsAccepted(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, newGatedWorld(t, player.Module).checkChange(appendCostlierGatedPop))
+	require.NoError(t, newGatedWorld(t, player.Module).checkChange(func(d *config.Deployment) {
+		appendCostlierGatedPop(d)
+		d.Providers[len(d.Providers)-1].Tier = config.TierPremium
+	}))
 	w := newGatedWorld(t, player.Standard)
 	raisePrice := func(d *config.Deployment) { d.Providers[0].PricePerGB *= 3 }
 	require.NoError(t, w.checkChange(raisePrice))

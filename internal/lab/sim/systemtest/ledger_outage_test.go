@@ -70,3 +70,14 @@ func TestLossOfTheLedgerKeepsTheCeilingsOnAPremiumPop(t *testing.T) {
 		})
 	}
 }
+
+func TestLedgerLeaderThatReachesOnlyItsFollowersHandsOver(t *testing.T) {
+	t.Parallel()
+	world := loadScenario(t, "isolated-ledger-leader", 2000)
+	world.Duration = 150 * time.Second
+	world.Faults[0].For = 70 * time.Second
+	world.Cluster.Edges = 6
+	if result := startSystem(t, world, engine.Options{}).requirePromises(); result.Elections.Ledger != 1 || result.RefusedJoinRatio > 0 {
+		t.Errorf("expected one election of the ledger and no refused join:\n%s", result.FormatSummary())
+	}
+}
