@@ -15,6 +15,7 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [What the meter's fixes cost](meter-costs.md)
 - [Players without the module on a CDN without a gate](ungated.md)
 - [Late logs as spend](cdn-logs.md)
+- [Sessions that stop reporting](silent-sessions.md)
 
 ## Control
 
