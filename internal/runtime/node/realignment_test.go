@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -28,9 +27,7 @@ func TestRunningLedgerStartsANewWindowAtARealignment(t *testing.T) {
 	if share := after.Budget.SpentDollars / after.Budget.CapDollars; share < 0.006 || share > 0.015 {
 		t.Errorf("%.4f of the new cap is spent after 30 s, expected 0.006 to 0.015", share)
 	}
-	var violation error
 	if ratio := after.Audience.MeanBitrateKbps / before.Audience.MeanBitrateKbps; ratio < 0.9 || ratio > 1.1 {
-		violation = fmt.Errorf("the bitrate is %.2f of the earlier one, expected 0.9 to 1.1", ratio)
+		t.Errorf("the bitrate is %.2f of the earlier one, expected 0.9 to 1.1", ratio)
 	}
-	require.ExpectedFailure(t, "slow_pace_after_a_burst", violation)
 }
