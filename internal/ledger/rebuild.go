@@ -54,6 +54,8 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 		meterBound += money.Fractional(receipt.StuckMicros)
 	}
 	readings := make([]*message.PopMeter, len(m.pops))
+	// The counters since recentFrom replace the liabilities, if the pop-agents have restarted after the receipt.
+	recentFrom, recentMicros := receiptAt, money.Fractional(0)
 	for id := range readings {
 		pop := topology.PopID(id)
 		chain := l.listReadings(m, pop)
@@ -69,6 +71,8 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 		}
 		if until > windowStart || !m.model.Topology.Deployment.Pops[pop].Retired {
 			meteredUntil = min(meteredUntil, until)
+			from, cost := m.measureLastIncrement(pop, chain, now)
+			recentFrom, recentMicros = max(recentFrom, from), recentMicros+money.Fractional(cost)
 			meterBound += m.computeMaxCost(pop, chain, gap+max(0, coveredFrom-until))
 			receiptBound += m.computeMaxCost(pop, chain, now-receiptAt)
 		}
@@ -78,6 +82,9 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 		bound = max(knownMicros, recovered.computeSpentBound(totals, now-spending.Guard))
 	}
 	meterBound += sumIntegrals(totals, max(meteredUntil, coveredFrom), now)
+	if isComplete {
+		meterBound = min(meterBound, recovered.computeSpentBound(totals, recentFrom)+recentMicros+sumIntegrals(totals, max(meteredUntil, recentFrom), now))
+	}
 	m.openWindow(window).BoundMicros = int64(min(bound, meterBound).RoundUp())
 	m.checkpoint = findCheckpoint(windows, now)
 	version := recovered.GetSettings().Version
@@ -179,6 +186,19 @@ func (m *meter) replayReadings(pop topology.PopID, chain []*message.MeterReading
 		}
 	}
 	return windowCost, straddlingCost, until, gap
+}
+
+// measureLastIncrement returns the start and the cost of the last increment in chain. Without one on a single counter, it returns no period.
+func (m *meter) measureLastIncrement(pop topology.PopID, chain []*message.MeterReading, now clock.Millis) (from clock.Millis, cost money.Micros) {
+	if len(chain) < 2 {
+		return now - spending.Guard, 0
+	}
+	previous, last := chain[len(chain)-2], chain[len(chain)-1]
+	from = clock.Millis(previous.MeteredAtMs)
+	if last.RestartedAtMs >= previous.MeteredAtMs || isReset(previous, last) {
+		return now - spending.Guard, 0
+	}
+	return from, computeCost(m.terms.findHighestPrice(pop, from, now), previous.CumulativeBytes, last.CumulativeBytes)
 }
 
 // computeMaxCost returns the cost of the most bytes that a reading of pop could plausibly show for duration. That is
