@@ -65,6 +65,10 @@ func listTiers(model *spending.CostModel, now clock.Millis) []tier {
 			return money.Rate(c.request.Audience.NeededSeatRate) + c.spareSeatRate.Scale(share)
 		}
 	}
+	// The sold credit includes that of the sessions that have left.
+	getShortOutageCredit := func(c *claim) spending.Schedule {
+		return spending.NewConstant(max(c.steadyRate, min(c.sold.RateAt(now+model.MinCeilingLifetime), c.steadyRate.Scale(1.4)))).EndAt(now + shortOutageLength)
+	}
 	sliceLength := findSliceLength(model)
 	return []tier{
 		// The waiting joiners, seats for a surge or an evacuation to premium paths, and the next ceilings.
@@ -74,9 +78,10 @@ func listTiers(model *spending.CostModel, now clock.Millis) []tier {
 		{getCredit: needUntil(renewalMargin+model.CeilingLength, 1), keptLength: clock.Second, freeShare: 1},
 		// The reduced steps, the edges' pools, and an outage of the ledger. Most outages are short. If the money does not last for a long
 		// one, several tiers divide it more evenly over time than one.
-		{getCredit: steadyUntil(sliceLength, 0.7), keptLength: 4 * clock.Second, freeShare: 1},
+		{getCredit: steadyUntil(model.ReducedLength+2*renewalMargin, 0.7), keptLength: 4 * clock.Second, freeShare: 1},
 		{getSeats: spareSeats(1), keptLength: 4 * clock.Second, freeShare: 1},
-		{getCredit: steadyUntil(shortOutageLength, 1), keptLength: 4 * clock.Second, freeShare: 1},
+		{getCredit: getShortOutageCredit, keptLength: 4 * clock.Second, freeShare: 1},
+		{getCredit: steadyUntil(sliceLength, 0.7), keptLength: 4 * clock.Second, freeShare: 1},
 		{getCredit: steadyUntil(sliceLength, 0.85), keptLength: 4 * clock.Second, freeShare: 1},
 		{getCredit: steadyUntil(sliceLength, 1.03), keptLength: 4 * clock.Second, freeShare: 1},
 		{getCredit: needUntil(sliceLength, 1), keptLength: 4 * clock.Second, freeShare: 1},

@@ -185,7 +185,8 @@ func (l *SpendLimiter) recordUnseenReport(c *SessionCharge, report *player.Repor
 	spending.OpenPopArrivals(batch, uint32(report.Path)).UnseenRate -= int64(l.model.ComputeLastingRate(report, report.Path))
 }
 
-// recordUnadmittedReport makes an arrival of a session that plays although no edge has admitted it. It cannot wait for a seat.
+// recordUnadmittedReport makes an arrival of a session that plays although no edge has admitted it. It cannot wait for a seat, and
+// is no growth of the audience.
 func (l *SpendLimiter) recordUnadmittedReport(c *SessionCharge, report *player.Report) {
 	if c.lastingRate != 0 || report.Issuer != 0 || l.model.IsUnbounded(report.Kind, report.Path) {
 		return
@@ -193,7 +194,6 @@ func (l *SpendLimiter) recordUnadmittedReport(c *SessionCharge, report *player.R
 	floorRate := l.model.ComputeFloorRate(report, report.Path)
 	l.seats.take(floorRate)
 	batch := l.arrivals.OpenBatch()
-	batch.ViewerCount++
 	batch.FloorRate += int64(floorRate)
 	spending.OpenPopArrivals(batch, uint32(report.Path)).FloorRate += int64(floorRate)
 }
