@@ -67,7 +67,7 @@ func TestCommittedSpendStaysWithinTheCapBehindAPeriodicMeter(t *testing.T) {
 	}
 }
 
-func TestCommittedSpendStaysWithinTheCapWhileNoAdoptionCompletes(t *testing.T) {
+func TestCommittedSpendStaysWithinTheCapWhileRestartedEdgesLoseTheirReplies(t *testing.T) {
 	for _, startsMeter := range []bool{false, true} {
 		for _, restartsLeader := range []bool{false, true} {
 			t.Run(fmt.Sprint("startsMeter ", startsMeter, ", restartsLeader ", restartsLeader), func(t *testing.T) {

@@ -67,7 +67,7 @@ func TestHazard05UnusedCreditCannotBeSpentLater(t *testing.T) {
 	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1)
 }
 
-func TestHazard06PremiumMovesNeedPremiumFloorReservations(t *testing.T) {
+func TestHazard06PremiumMovesNeedSeats(t *testing.T) {
 	options := defaultOptions
 	options.window = time.Minute
 	options.capKbps = 1300

@@ -33,7 +33,7 @@ func TestLoweredURLLifetimeKeepsTheFloorsOfEarlierSessions(t *testing.T) {
 	for name, injectFault := range map[string]func(*world){
 		"same edges":      func(*world) {},
 		"restarted edges": restartEdges,
-		"adopters die":    func(w *world) { restartEdges(w); w.setPausedShare(1); restartEdges(w) },
+		"successors die":  func(w *world) { restartEdges(w); w.setPausedShare(1); restartEdges(w) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -18,14 +18,14 @@ func (w *world) countAdmitted() float64 {
 	return float64(w.countPlaying())
 }
 
-func TestAdoptionsReturnADeadEdgesSpareFloors(t *testing.T) {
+func TestJoinersGetTheMoneyOfDeadEdges(t *testing.T) {
 	// The cap pays for 500 floors. An edge's margin for arrivals is not returned.
 	for name, test := range map[string]struct {
 		minCount float64
 		runFault func(w *world)
 	}{
 		"one edge": {450, func(w *world) { w.edges[0].limiter = nil }},
-		"the ledger's leader during the adoptions": {450, func(w *world) {
+		"one edge and the ledger's leader": {450, func(w *world) {
 			w.edges[0].limiter = nil
 			w.runUntil(34)
 			w.stopLedger(w.findLeader())

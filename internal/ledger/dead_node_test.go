@@ -10,7 +10,7 @@ import (
 	"kiwara.example/steer/internal/protocol/player"
 )
 
-func TestIdlePopReleasesTheFloorsOfADeadEdge(t *testing.T) {
+func TestFloorsOfADeadEdgeExpireOnAnIdlePop(t *testing.T) {
 	t.Parallel()
 	w := newFullWorld(t)
 	w.killEdges()
@@ -20,7 +20,7 @@ func TestIdlePopReleasesTheFloorsOfADeadEdge(t *testing.T) {
 	requireWithin(t, "floors / cap", float64(status.LowestCap)/float64(status.Cap), 0, 0.2)
 }
 
-func TestCounterThatRunsDownReleasesTheFloorsOfADeadEdge(t *testing.T) {
+func TestFloorsOfADeadEdgeExpireAsItsPlayersLeave(t *testing.T) {
 	for _, fromSeconds := range []float64{130, 450} {
 		t.Run(fmt.Sprint("from ", fromSeconds, " s"), func(t *testing.T) {
 			t.Parallel()

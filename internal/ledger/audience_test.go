@@ -89,7 +89,7 @@ func TestPausedUngatedPlayersStayCharged(t *testing.T) {
 	})
 }
 
-func TestKilledEdgeKeepsOnlyItsManifestFloorsForTheURLLifetime(t *testing.T) {
+func TestRepeatedKillsOfIdleEdgesReserveLittle(t *testing.T) {
 	options := newUngatedOptions(player.Standard, 100, 3000)
 	w := newWorld(t, options)
 	w.viewers = nil
@@ -136,7 +136,7 @@ func TestSilentPassivePlayersCountAsAudience(t *testing.T) {
 	requireWithin(t, "admitted viewers", float64(w.countPlaying()), 100, 100)
 }
 
-func TestAdoptedFloorsAreCommittedOnce(t *testing.T) {
+func TestSessionsThatChangeTheirEdgeAreCommittedOnce(t *testing.T) {
 	for name, runFault := range map[string]func(*world){
 		"killed edge": func(w *world) { w.edges[0].limiter = nil },
 		"running edge": func(w *world) {
@@ -168,7 +168,7 @@ func TestRoundsResumeAfterALedgerOutageWithoutPopAgents(t *testing.T) {
 	w.startLedger(w.ledgers[0])
 	w.runUntil(60)
 	if !w.edges[0].limiter.IsConfirmed(w.now) {
-		t.Error("the edge has no confirmed allowance 10 s after the ledger's restart")
+		t.Error("the edge has no confirmed budget 10 s after the ledger's restart")
 	}
 }
 
