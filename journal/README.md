@@ -16,6 +16,7 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [Players without the module on a CDN without a gate](ungated.md)
 - [Late logs as spend](cdn-logs.md)
 - [Sessions that stop reporting](silent-sessions.md)
+- [Restores and rises of the costs under expiring credit](restore-with-credit.md)
 
 ## Control
 
