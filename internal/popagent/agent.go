@@ -33,6 +33,8 @@ type Agent struct {
 	cleanedAt       clock.Millis
 	// edgeClocks lets an edge date the directives of its predecessor, and of peers that restarted with it.
 	edgeClocks player.ClockProofs
+	// listedClocks is edgeClocks.ListClocks, or nil. Sent messages share it.
+	listedClocks []uint32
 	// clockConfirmedAt and clockContradictedAt are when the last plausible and the last implausible timestamp arrived.
 	clockConfirmedAt, clockContradictedAt clock.Millis
 	// confirmedRequestAt is the time of the newest request whose reply an edge has confirmed.
@@ -206,7 +208,10 @@ func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *me
 	}
 	a.edgeClocks[player.NewClockID(requests.EdgeIncarnation)] = now
 	if clock.Millis(requests.AcceptedRequestMs)/clock.Second != clock.Millis(requests.SentAtMs)/clock.Second {
-		reply.ObservedClocks = a.edgeClocks.ListClocks()
+		if len(a.listedClocks) != len(a.edgeClocks) {
+			a.listedClocks = a.edgeClocks.ListClocks()
+		}
+		reply.ObservedClocks = a.listedClocks
 	}
 	for _, request := range requests.Requests {
 		grant, isOutdated := a.answerRequest(now, edge, requests, request)
@@ -229,7 +234,7 @@ func (a *Agent) answerRequest(now clock.Millis, edge topology.NodeID, batch *mes
 	if p == nil || !p.isDeclared && a.findActivePop(now, pop) == nil {
 		return nil, false
 	}
-	account := p.tokens.settle(batch, request, isLocalEdge(a.env.Settings.Topology, edge, pop))
+	account := p.tokens.settle(now, batch, request, isLocalEdge(a.env.Settings.Topology, edge, pop))
 	if account == nil {
 		return nil, true
 	}
@@ -288,6 +293,7 @@ func (a *Agent) Tick(now clock.Millis) {
 	if now-a.cleanedAt >= cleanupInterval {
 		a.cleanedAt = now
 		a.edgeClocks.DeleteExpired(now)
+		a.listedClocks = nil
 		for _, p := range a.pops {
 			if p != nil {
 				p.tokens.deleteExpiredAccounts(now)

@@ -13,7 +13,7 @@ func (p *popState) encode(id topology.PopID) *message.PopHandover {
 		Used: p.tokens.used.encode(), Arrivals: p.gate.arrivals.encode(), Market: p.market.Encode(),
 		ShareLimit: &message.ShareLimit{Weight: p.shareLimit.weight, TotalWeight: p.shareLimit.totalWeight, UntilMs: int64(p.shareLimit.until)},
 	}
-	for _, account := range p.tokens.accounts {
+	for _, account := range p.tokens.accounts.list {
 		encoded.Accounts = append(encoded.Accounts, account.encode())
 	}
 	for _, lease := range p.leases {
@@ -29,9 +29,9 @@ func (p *popState) restore(encoded *message.PopHandover) {
 	p.tokens.adverts = decodeAdverts(encoded.Adverts)
 	p.tokens.used.restore(encoded.Used)
 	p.gate.arrivals.restore(encoded.Arrivals)
-	p.tokens.accounts = nil
+	p.tokens.accounts = accountTable{}
 	for _, account := range encoded.Accounts {
-		p.tokens.accounts = append(p.tokens.accounts, decodeAccount(account))
+		p.tokens.accounts.add(decodeAccount(account))
 	}
 	p.leases = decodeLeases(encoded.Leases)
 	limit := encoded.ShareLimit

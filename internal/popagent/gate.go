@@ -64,7 +64,7 @@ func (p *popState) takeHeadroom(now, earliest clock.Millis, arrival amount, dire
 		return false
 	}
 	if !directed {
-		if !p.tokens.used.countFree(advertised, held, now, latest).subtract(p.tokens.countOutstanding()).covers(arrival) {
+		if !p.tokens.used.countFree(advertised, held, now, latest).subtract(p.tokens.accounts.getSums(now).outstanding).covers(arrival) {
 			p.gate.refused = p.gate.refused.add(arrival)
 			return false
 		}

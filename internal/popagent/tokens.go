@@ -30,7 +30,7 @@ type tokenPool struct {
 	adverts adverts
 	// used also has the arrivals that came without a token.
 	used     windowCounts
-	accounts []*tokenAccount
+	accounts accountTable
 	// gateDemand is what the sessions that wait at the PoP's gate need. Edges do not get it as standing tokens.
 	gateDemand amount
 	// highestKbps is the highest rung of any channel.
@@ -48,6 +48,8 @@ type tokenAccount struct {
 	evacuees amount
 	// grants are those that the edge may use after reportedAt, oldest first.
 	grants []issuedGrant
+	// summed is the account's part of accountTable.sums.
+	summed accountSums
 }
 
 type issuedGrant struct {
@@ -85,16 +87,15 @@ func (a *tokenAccount) getLastUse() clock.Millis {
 }
 
 // settle records the arrivals that an edge reports. It returns nil for a duplicate or reordered request.
-func (p *tokenPool) settle(batch *message.TokenRequests, request *message.TokenRequest, isLocal bool) *tokenAccount {
+func (p *tokenPool) settle(now clock.Millis, batch *message.TokenRequests, request *message.TokenRequest, isLocal bool) *tokenAccount {
 	sentAt := clock.Millis(batch.SentAtMs)
 	used := amount{request.UsedCount, request.UsedKbps}
 	undirected := amount{request.UndirectedCount, request.UndirectedKbps}
-	index := slices.IndexFunc(p.accounts, func(a *tokenAccount) bool { return a.edgeIncarnation == batch.EdgeIncarnation })
-	if index < 0 {
-		index = len(p.accounts)
-		p.accounts = append(p.accounts, &tokenAccount{edgeIncarnation: batch.EdgeIncarnation, used: used, undirected: undirected})
+	account := p.accounts.byIncarnation[batch.EdgeIncarnation]
+	if account == nil {
+		account = &tokenAccount{edgeIncarnation: batch.EdgeIncarnation, used: used, undirected: undirected}
+		p.accounts.add(account)
 	}
-	account := p.accounts[index]
 	if sentAt <= account.reportedAt || !used.covers(account.used) {
 		return nil
 	}
@@ -114,6 +115,7 @@ func (p *tokenPool) settle(batch *message.TokenRequests, request *message.TokenR
 	account.grants = slices.DeleteFunc(account.grants, func(grant issuedGrant) bool {
 		return grant.requestAt < clock.Millis(batch.AcceptedRequestMs) || grant.validUntil < sentAt
 	})
+	p.accounts.updateSums(now, account)
 	return account
 }
 
@@ -125,8 +127,9 @@ func (p *tokenPool) grant(now clock.Millis, account *tokenAccount, held share) *
 		return reply
 	}
 	free := p.used.countFree(&p.adverts, held, now-clock.MaxSkew, validUntil+landingDelay)
-	available := free.subtract(p.countOutstanding().subtract(account.countOutstanding()))
-	granted := available.subtract(p.countWaitingEvacuees(now, account)).min(p.computeShare(now, account, free))
+	others := p.accounts.getSums(now).subtract(account.summed)
+	available := free.subtract(others.outstanding)
+	granted := available.subtract(others.waitingEvacuees).min(p.computeShare(account, others, free))
 	granted = granted.max(available.min(account.evacuees))
 	if !reply.HasKbpsLimit {
 		// The edge ignores this bitrate. It counts if a later advert has a limit before the edge has accounted for it.
@@ -134,6 +137,7 @@ func (p *tokenPool) grant(now clock.Millis, account *tokenAccount, held share) *
 	}
 	usedLimit := account.used.add(granted)
 	account.grants = append(account.grants, issuedGrant{account.reportedAt, validUntil, usedLimit})
+	p.accounts.updateSums(now, account)
 	reply.UsedLimit = usedLimit.count
 	reply.UsedKbpsLimit = usedLimit.kbps
 	reply.ValidUntilMs = int64(validUntil)
@@ -142,34 +146,11 @@ func (p *tokenPool) grant(now clock.Millis, account *tokenAccount, held share) *
 	return reply
 }
 
-func (p *tokenPool) countOutstanding() (outstanding amount) {
-	for _, account := range p.accounts {
-		outstanding = outstanding.add(account.countOutstanding())
-	}
-	return outstanding
-}
-
-// countWaitingEvacuees returns the evacuees of the edges other than that of account for whom those hold no token.
-func (p *tokenPool) countWaitingEvacuees(now clock.Millis, account *tokenAccount) (waiting amount) {
-	for _, other := range p.accounts {
-		if other != account && now-other.reportedAt <= tokenLifetime {
-			waiting = waiting.add(other.evacuees.subtract(other.countOutstanding()))
-		}
-	}
-	return waiting
-}
-
 // computeShare divides free by demand, and a part of the remainder by weight.
-func (p *tokenPool) computeShare(now clock.Millis, account *tokenAccount, free amount) amount {
+func (p *tokenPool) computeShare(account *tokenAccount, others accountSums, free amount) amount {
 	weight := getEdgeWeight(account.isLocal)
-	totalWeight := weight
-	totalDemand := account.demand.add(p.gateDemand)
-	for _, other := range p.accounts {
-		if other != account && now-other.reportedAt <= tokenLifetime {
-			totalDemand = totalDemand.add(other.demand)
-			totalWeight += getEdgeWeight(other.isLocal)
-		}
-	}
+	totalWeight := weight + others.weight
+	totalDemand := account.demand.add(p.gateDemand).add(others.demand)
 	// minimum is what one arrival needs. A smaller share would admit nobody.
 	divide := func(free, demand, totalDemand, minimum int64) int64 {
 		if totalDemand >= free {
@@ -191,7 +172,7 @@ func (p *tokenPool) computeShare(now clock.Millis, account *tokenAccount, free a
 
 // deleteExpiredAccounts forgets the edges whose last possible arrival has left every window.
 func (p *tokenPool) deleteExpiredAccounts(now clock.Millis) {
-	p.accounts = slices.DeleteFunc(p.accounts, func(account *tokenAccount) bool {
+	p.accounts.deleteMatches(func(account *tokenAccount) bool {
 		return account.getLastUse()+landingDelay+admissionWindow < now-clock.MaxSkew
 	})
 }
