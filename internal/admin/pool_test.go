@@ -17,7 +17,7 @@ import (
 
 // startMember also adds the member to the operator's list of nodes, and returns once it answers there.
 func (o *operator) startMember(pool, instance string) launcher.Member {
-	member, err := o.cluster.StartMember(pool, instance)
+	member, err := o.cluster.StartMember(pool, instance, "")
 	require.NoError(o.t, err)
 	o.deployment.Nodes = append(o.deployment.Nodes, config.Node{Name: member.Name, AdminAddress: member.AdminAddress})
 	launchertest.WaitUntil(o.t, member.Name+" serves players", func() bool {

@@ -37,7 +37,7 @@ func (r *run) startGates(ctx context.Context) {
 		w.publicURLs[pops[pop].Name] = "http://" + address
 		arguments := []string{
 			"gate", "--pop", pops[pop].Name, "--provider", pops[pop].Provider, "--secrets", r.cluster.SecretsDirectory,
-			"--edges", w.joinAddresses(edgeNames), "--agents", w.joinAddresses(listAgents(pop)), "--listen", address,
+			"--edges", w.joinAddresses(w.popEdgeNames), "--agents", w.joinAddresses(listAgents(pop)), "--listen", address,
 			"--stream-map", streamMapPath, "--media-url", mediaRoot.URL, "--state", filepath.Join(r.cluster.Directory, pops[pop].Name+".jsonl"),
 		}
 		r.startWorker(&r.clients, func(random *rand.Rand) {

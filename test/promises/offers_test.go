@@ -168,7 +168,7 @@ func (w *world) runLogShipper(ctx context.Context, client *http.Client) {
 		lines := w.logLines
 		w.logLines = nil
 		w.Unlock()
-		for _, name := range edgeNames {
+		for _, name := range w.popEdgeNames {
 			senders.Go(func() {
 				// An edge that is down loses the lines.
 				_, _ = sendRequest(ctx, client, http.MethodPost, w.publicURLs[name]+"/v1/cdn-logs?replicated=true", bytes.NewReader(lines))

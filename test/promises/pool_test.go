@@ -19,7 +19,10 @@ import (
 	"kiwara.example/steer/internal/lab/require"
 )
 
-var maxMemberCount = flag.Int("members", 0, "number of edges to which TestPoolScalesUnderLoad grows its pool; 0 skips that test")
+var (
+	maxMemberCount = flag.Int("members", 0, "number of edges to which TestPoolScalesUnderLoad grows its pool; 0 skips that test")
+	poolCapKbps    = flag.Int64("pool-cap-kbps", 4*pacedCapKbps, "bitrate per viewer that the cap of TestPoolScalesUnderLoad pays for")
+)
 
 const (
 	minMemberCount = 3
@@ -41,12 +44,19 @@ func replaceEdgesByPool(deployment *config.Deployment) {
 	pool.IsPool, pool.PrepaidSeats = true, 0
 }
 
-// startPool makes each of edgeNames lead to the balancer.
+// startPool makes each of edgeNames lead to the balancer. The PoPs get the addresses of all members in advance, in place of a DNS name.
 func (r *run) startPool() {
 	address := r.nodes[slices.IndexFunc(r.nodes, func(node config.Node) bool { return node.IsPool })].PublicAddress
 	r.pool = &edgePool{balancer: launchertest.StartBalancer(r.t, address)}
 	for _, name := range edgeNames {
 		r.world.publicURLs[name] = "http://" + address
+	}
+	r.world.popEdgeNames = nil
+	for index := range *maxMemberCount {
+		memberAddress, err := r.cluster.Ports.Reserve()
+		require.NoError(r.t, err)
+		r.world.publicURLs[fmt.Sprint(index)] = "http://" + memberAddress
+		r.world.popEdgeNames = append(r.world.popEdgeNames, fmt.Sprint(index))
 	}
 	r.cluster.Arguments = map[config.Role][]string{config.RoleEdge: {"--shutdown-delay", "2s"}}
 	r.growPool(minMemberCount)
@@ -54,7 +64,8 @@ func (r *run) startPool() {
 
 func (r *run) growPool(memberCount int) {
 	for pool := r.pool; len(pool.members) < memberCount; pool.startedCount++ {
-		member, err := r.cluster.StartMember(edgeNames[0], fmt.Sprint(pool.startedCount))
+		instance := fmt.Sprint(pool.startedCount)
+		member, err := r.cluster.StartMember(edgeNames[0], instance, r.world.joinAddresses([]string{instance}))
 		require.NoError(r.t, err)
 		pool.members = append(pool.members, member)
 		pool.balancer.AddBackend(member.PublicAddress, func() bool {
@@ -81,13 +92,25 @@ func (r *run) shrinkPool(memberCount int, signal syscall.Signal, random *rand.Ra
 	r.pool.members = members[:memberCount]
 }
 
+// computeMeanBitrate returns the mean rung, in kbit/s, of the video segments that were served from startMs until endMs.
+func computeMeanBitrate(r *record, startMs, endMs int64) float64 {
+	var sumKbps, count int
+	for _, d := range r.Downloads {
+		if d.Status == http.StatusOK && d.Rung != noRung && d.ServedMs >= startMs && d.ServedMs < endMs {
+			sumKbps += ladderKbps[d.Rung]
+			count++
+		}
+	}
+	return float64(sumKbps) / float64(max(1, count))
+}
+
 func TestPoolScalesUnderLoad(t *testing.T) {
 	if *maxMemberCount == 0 {
 		t.Skip("takes 6 minutes; run it with -members 30")
 	}
 	var startMs int64
 	profile := &fieldProfile{PlayerKinds: allPlayerKinds, GatedProviders: allProviders}
-	r := recordRun(t, workload{windowMs: hourMs, paidKbps: pacedCapKbps, field: profile, usesPool: true, run: func(ctx context.Context, r *run) {
+	r := recordRun(t, workload{windowMs: hourMs, paidKbps: *poolCapKbps, field: profile, usesPool: true, run: func(ctx context.Context, r *run) {
 		r.startPlayers(ctx, earlyPhaseCount, phaseCount)
 		r.waitForPlayback(1)
 		// The edges that start later must reject the first epoch too.
@@ -122,12 +145,12 @@ func TestPoolScalesUnderLoad(t *testing.T) {
 			}
 		}
 	}
-	beforeKbps := computeMeanCeiling(r, startMs-poolPhaseMs, startMs)
+	beforeKbps := computeMeanBitrate(r, startMs-poolPhaseMs, startMs)
 	var shares []float64
 	for fromMs := startMs; fromMs+10_000 <= r.EndMs; fromMs += 10_000 {
-		shares = append(shares, computeMeanCeiling(r, fromMs, fromMs+10_000)/beforeKbps)
+		shares = append(shares, computeMeanBitrate(r, fromMs, fromMs+10_000)/beforeKbps)
 	}
-	summary := fmt.Sprintf("%d of %d joins failed, and the mean ceiling in each 10 s was %.3f of %.0f kbit/s", failedCount, joinCount, shares, beforeKbps)
+	summary := fmt.Sprintf("%d of %d joins failed, and the mean bitrate in each 10 s was %.3f of %.0f kbit/s", failedCount, joinCount, shares, beforeKbps)
 	t.Log(summary)
 	if 1000*failedCount >= joinCount || slices.Min(shares) < 0.98 || slices.Max(shares) > 1.02 {
 		t.Errorf("%s; expected under 0.1%% and 0.98 to 1.02", summary)

@@ -136,7 +136,7 @@ func recordRun(t *testing.T, load workload) *record {
 	directory := filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())
 	now := time.Now()
 	w := &world{
-		origin: now.Add(-time.Duration(now.Nanosecond()) % time.Millisecond), publicURLs: map[string]string{},
+		origin: now.Add(-time.Duration(now.Nanosecond()) % time.Millisecond), publicURLs: map[string]string{}, popEdgeNames: edgeNames,
 		meterBits: make([]int64, len(pops)), degradedPops: make([]bool, len(pops)), audienceCount: *viewerCount + httpPlayerCount,
 	}
 	if load.field != nil {

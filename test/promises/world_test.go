@@ -21,8 +21,10 @@ type world struct {
 	origin time.Time
 	// publicURLs is indexed by the name of a node, or of a PoP with a gate.
 	publicURLs map[string]string
-	record     record
-	viewers    []*viewer
+	// popEdgeNames are the keys of publicURLs to which the gates and the log shipper connect.
+	popEdgeNames []string
+	record       record
+	viewers      []*viewer
 	// meterBits and servedBits are the meters of the packed and of the field workloads, indexed by PoP.
 	meterBits, servedBits []int64
 	logLines              []byte

@@ -139,17 +139,16 @@ type Member struct {
 	Name, AdminAddress, PublicAddress string
 }
 
-// StartMember starts an edge of pool on free ports.
-func (c *Cluster) StartMember(pool, instance string) (member Member, err error) {
+// StartMember starts an edge of pool that listens on publicAddress, or on a free port if that is "".
+func (c *Cluster) StartMember(pool, instance, publicAddress string) (member Member, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var adminErr, publicErr error
+	addresses := config.Node{Role: config.RoleEdge, PublicAddress: publicAddress}
 	member.Name, err = config.BuildMemberName(pool, instance)
-	member.AdminAddress, adminErr = c.Ports.Reserve()
-	member.PublicAddress, publicErr = c.Ports.Reserve()
-	if err := errors.Join(err, adminErr, publicErr); err != nil {
+	if err := errors.Join(err, AssignAddresses(&addresses, c.Ports.Reserve)); err != nil {
 		return member, err
 	}
+	member.AdminAddress, member.PublicAddress = addresses.AdminAddress, addresses.PublicAddress
 	err = c.startProcess(member.Name, config.RoleEdge,
 		"--pool", pool, "--name", instance, "--admin-address", member.AdminAddress, "--public-listen", member.PublicAddress)
 	member.NodeProcess = c.processes[member.Name]
