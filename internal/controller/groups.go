@@ -13,22 +13,26 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// journal/shared-playlists.md has the choice of these values.
 const (
-	// groupCapacityRatio is the ceiling of a PoP's groups relative to its target bitrate. They follow a cut later than a module.
-	groupCapacityRatio = 0.8
+	// groupCapacityRatio is the ceiling of a loaded PoP's groups relative to its target bitrate. They follow a cut 3 to 9 s after a module,
+	// and the target does not know of the passive players whose logs are late.
+	groupCapacityRatio = 0.5
 	// groupRaiseMargin is the factor by which the proposed ceiling must exceed one that raises a group.
 	groupRaiseMargin = 1.04
 	// groupRaiseRatio bounds one raise, and groupRaiseInterval is the time after a decision in which its load shows.
-	groupRaiseRatio    = 1.3
-	groupRaiseInterval = 8 * clock.Second
+	groupRaiseRatio    = 1.2
+	groupRaiseInterval = 4 * clock.Second
 	// groupWarmUp is the time for which a new leader holds the groups' ceilings, while its planner's averages settle.
 	groupWarmUp = 3 * clock.Second
 	// freezeMemory is the time after a frozen edge's heartbeat for which the groups' ceilings hold.
 	freezeMemory = 3 * clock.Second
 )
 
-// groupReports is what the edges have told a leader about its groups.
-type groupReports struct {
+// groupState is a leader's soft state of its groups.
+type groupState struct {
+	// fundedKbps is planner.Output.GroupKbps of the present round, or nil if that had no plan or no confirmed budget.
+	fundedKbps     []float64
 	sequenceByEdge map[topology.NodeID]uint64
 	// deliveredSequence is the highest that any edge has had.
 	deliveredSequence uint64
@@ -43,7 +47,7 @@ type popDevice struct {
 	device int
 }
 
-func (g *groupReports) record(now clock.Millis, edge topology.NodeID, position *message.GroupPosition) {
+func (g *groupState) record(now clock.Millis, edge topology.NodeID, position *message.GroupPosition) {
 	if g.sequenceByEdge == nil {
 		g.sequenceByEdge, g.requestedAt = map[topology.NodeID]uint64{}, map[popDevice]clock.Millis{}
 	}
@@ -99,7 +103,7 @@ func (l *leader) planPopGroups(now clock.Millis, record *message.ShardRecord, po
 	limits []*message.GroupLimit, isMeasured map[popDevice]bool) *message.GroupDecision {
 	next := &message.GroupDecision{Pop: uint32(pop), Limits: slices.Clip(limits)}
 	var evidence oldestTime
-	targetKbps, hasPrice := l.computeGroupTarget(now, record, pop, &evidence)
+	targetKbps, isFunded := l.computeGroupTarget(now, record, pop, &evidence)
 	isFrozen := now-l.groups.frozenAt <= freezeMemory
 	isHeld := isFrozen || now < l.issueFrom+groupWarmUp
 	isSettled := now-clock.Millis(previous.GetEffectiveAtMs()) >= groupRaiseInterval
@@ -111,7 +115,7 @@ func (l *leader) planPopGroups(now clock.Millis, record *message.ShardRecord, po
 		case isHeld:
 		case targetKbps < float64(min(kbps, uint32(class.MaxKbps), l.getTopology().TopKbps)):
 			kbps = uint32(targetKbps)
-		case mayRaise && hasPrice && isSettled:
+		case mayRaise && isFunded && isSettled:
 			kbps = max(kbps, uint32(min(targetKbps/groupRaiseMargin, l.computeRaiseLimit(kbps), group.Unlimited)))
 		}
 		next.CeilingsKbps = append(next.CeilingsKbps, kbps)
@@ -140,23 +144,26 @@ func (l *leader) computeRaiseLimit(kbps uint32) float64 {
 	return limitKbps
 }
 
-// computeGroupTarget returns the ceiling that the price of money and the plan of record permit on pop. The leases have the same
-// price, but a cohort of passive players has no lease. It adds the price's age to evidence.
-func (l *leader) computeGroupTarget(now clock.Millis, record *message.ShardRecord, pop topology.PopID, evidence *oldestTime) (kbps float64, hasPrice bool) {
+// computeGroupTarget returns the ceiling that the money and the plan of record permit on pop. The leases follow the same price of money,
+// but a cohort of passive players has no lease. It adds the price's age to evidence.
+func (l *leader) computeGroupTarget(now clock.Millis, record *message.ShardRecord, pop topology.PopID, evidence *oldestTime) (kbps float64, isFunded bool) {
 	t := l.getTopology()
 	kbps = math.Inf(1)
 	if t.Deployment.Steering.Mode == config.ModeShadow {
 		return kbps, true
 	}
-	if hasPrice = record.BudgetConfirmed && l.price.TargetKbps > 0 && evidence.include(now, l.price.OldestMs); hasPrice {
-		kbps = l.price.TargetKbps * float64(t.LowestPrice) / float64(t.Pops[pop].Price)
+	if isFunded = l.groups.fundedKbps != nil; isFunded {
+		kbps = l.groups.fundedKbps[pop]
+	}
+	if isFunded && l.price.TargetKbps > 0 && evidence.include(now, l.price.OldestMs) {
+		kbps = min(kbps, l.price.TargetKbps*float64(t.LowestPrice)/float64(t.Pops[pop].Price))
 	}
 	for _, figures := range record.Figures.GetPops() {
 		if topology.PopID(figures.Pop) == pop && figures.TargetKbps != 0 && figures.CongestionPrice > 0 {
 			kbps = min(kbps, groupCapacityRatio*float64(min(figures.TargetKbps, cmp.Or(figures.SteadyKbps, figures.TargetKbps))))
 		}
 	}
-	return max(kbps, float64(t.LowestKbps)), hasPrice
+	return max(kbps, float64(t.LowestKbps)), isFunded
 }
 
 // isRequestedAndConfirmed reports whether the PoP has just requested the playlists of the device class, and a fresh probe or

@@ -26,12 +26,14 @@ const (
 	// maxFinalGrowth bounds the growth of the audience that a window's last ceilings are planned for.
 	maxFinalGrowth = 0.05
 	// No credit is refunded while the ledger is down. To outlast that at a window's end, the pacing withholds up to outageReserveShare
-	// of an hour's cap. A shorter window withholds a smaller share, since it cannot pay for a long outage anyway.
+	// of the cap. A window under 10 minutes withholds a smaller share, since it cannot pay for a long outage anyway.
 	outageReserveShare = 0.025
 	// seatFactor is the ratio of all seats to those that the edges hold.
 	seatFactor = 1.6
 	// throttledDemandFactor is the ratio of requested to paid ceilings above which the spend limiters set the spend.
 	throttledDemandFactor = 1.07
+	// maxCountError is the share of the sessions by which their number changes in spending.GrowthPeriod without a fault or a join.
+	maxCountError = 0.04
 	// readingGapFactor is how much longer a PoP is expected to send no reading, as a multiple of the time since its last.
 	readingGapFactor = 4
 	// The pacing plans for such a gap only in the last 1/finalPartDivisor of a window. An earlier gap usually ends in time, and
@@ -44,12 +46,22 @@ type roundSample struct {
 	at clock.Millis
 	// viewerCount is the reporting sessions. joinCount is those that have arrived since the previous round.
 	viewerCount, joinCount int64
-	unspendable            money.Fractional
+	// manifestRate is that of those arrivals.
+	manifestRate money.Rate
+	unspendable  money.Fractional
 }
 
 func (l *leadership) recordSample(now clock.Millis, reported *message.Audience) {
 	l.recentRounds = slices.DeleteFunc(l.recentRounds, func(sample roundSample) bool { return now-sample.at > spending.GrowthPeriod })
-	l.recentRounds = append(l.recentRounds, roundSample{at: now, viewerCount: reported.ViewerCount, joinCount: l.arrivals.ViewerCount})
+	l.recentRounds = append(l.recentRounds, roundSample{at: now, viewerCount: reported.ViewerCount, joinCount: l.arrivals.ViewerCount, manifestRate: money.Rate(l.arrivals.ManifestRate)})
+}
+
+// sumRecentManifests returns the manifests of the arrivals that the reports may still lack.
+func (l *leadership) sumRecentManifests() (total money.Rate) {
+	for _, sample := range l.recentRounds {
+		total += sample.manifestRate
+	}
+	return total
 }
 
 // getViewerCount includes the viewers that only the meters show.
@@ -68,8 +80,16 @@ func (l *leadership) measureGrowth() float64 {
 	return reportedGrowth * max(1, numeric.DivideOrZero(l.getViewerCount(), float64(last.viewerCount)))
 }
 
-// isMeterFilling reports whether the period of the measured spend rate starts before the known reports.
-func (l *leadership) isMeterFilling() bool { return l.meter.checkpoint-ratePeriod < l.meter.knownFrom }
+// isRateUnknown reports whether the period of the measured spend rate starts before the known reports, or whether the number of
+// reporting sessions has changed by more than the joins explain. Sessions that change their edge count twice or not at all.
+func (l *leadership) isRateUnknown() bool {
+	lowest, highest, joinCount := math.Inf(1), 0.0, 0.0
+	for _, sample := range l.recentRounds {
+		lowest, highest = min(lowest, float64(sample.viewerCount)), max(highest, float64(sample.viewerCount))
+		joinCount += float64(sample.joinCount)
+	}
+	return l.meter.checkpoint-ratePeriod < l.meter.knownFrom || highest-lowest > joinCount+maxCountError*highest+3*math.Sqrt(highest)
+}
 
 // pace updates the spend price from the settlement.
 func (l *leadership) pace(state *State, now clock.Millis) {
@@ -80,7 +100,7 @@ func (l *leadership) pace(state *State, now clock.Millis) {
 		Now: now, Topology: model.Topology, From: max(l.meter.checkpoint, model.Topology.Windows.StartOf(budget.window)),
 		Until: budget.until, MeasuredRate: s.usage.spendRate, MeasuredFrom: l.meter.checkpoint - ratePeriod,
 		MeasuredUntil: l.meter.checkpoint, FinalLength: checkpointDelay + renewalMargin + model.CeilingLength,
-		ViewerCount: l.getViewerCount(), ViewersPerSecond: l.measureGrowth(), IsMeterFilling: l.isMeterFilling(),
+		ViewerCount: l.getViewerCount(), ViewersPerSecond: l.measureGrowth(), IsRateUnknown: l.isRateUnknown(),
 		SmoothingLength: min(maxSmoothingLength, clock.Millis(2*(model.PeakFactor-1)*float64(maxSmoothingLength))),
 		MinRate:         min(s.usage.spendRate, money.Rate(s.reported.FloorRate)+l.audience.measuredRate),
 		IsThrottled:     float64(s.reported.RequestedRate) > throttledDemandFactor*float64(s.reported.PaidRate),
@@ -137,7 +157,7 @@ func (l *leadership) computeUnspendable(model *spending.CostModel) money.Fractio
 	viewerCount := max(1, l.getViewerCount())
 	rate := (creditRate + s.audienceRate + money.Rate(s.reported.SeatRate).Scale(seatFactor)).Scale(1 + min(maxFinalGrowth, max(0, l.measureGrowth())*holdLength.Seconds()/viewerCount))
 	outageReserve := max(0, rate-spendRate).FractionalCostOver(model.OutageLength)
-	outageReserve = min(outageReserve, budget.limit*outageReserveShare*money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, clock.Hour))))
+	outageReserve = min(outageReserve, budget.limit*outageReserveShare*money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, 10*clock.Minute))))
 	for _, liability := range s.unreachable {
 		rate += liability.RateAt(budget.until - 1)
 	}
@@ -156,7 +176,7 @@ func (l *leadership) computePaceShare() float64 {
 	status := l.pacer.GetStatus()
 	// A new leader has not received the shards' bids yet, and cannot measure the spend rate.
 	isPaced := 2*status.BidViewerCount >= float64(reported.ViewerCount) && status.TargetKbps > 0
-	if isPaced || status.MeasuredRate == 0 || l.isMeterFilling() || reported.RequestedRate == 0 {
+	if isPaced || status.MeasuredRate == 0 || l.isRateUnknown() || reported.RequestedRate == 0 {
 		return 0
 	}
 	paidRate := float64(reported.PaidRate)

@@ -167,8 +167,9 @@ func (m *meter) findIncrementStart(id topology.PopID, next *message.MeterReading
 	until := clock.Millis(next.MeteredAtMs)
 	price, _ := m.terms.findPriceAt(id, until)
 	cost := money.Fractional(price.CostOf(next.CumulativeBytes - pop.getLastReading().CumulativeBytes))
+	stalled := pop.charges.sumFields(pop.stuckFrom, pop.getReadAt())
 	if pop.stuckFrom != 0 && plausibilityMargin*cost >= pop.charges.sumFields(pop.stuckFrom, until).used &&
-		cost > pop.charges.sumOverlapping(pop.getReadAt()-m.getLookback(), until) && cost > 0 && pop.charges.sumFields(pop.stuckFrom, pop.getReadAt()).cost > cost/plausibilityMargin {
+		cost > pop.charges.sumOverlapping(pop.getReadAt()-m.getLookback(), until) && cost > 0 && stalled.used+stalled.modeled > cost/plausibilityMargin {
 		return pop.stuckFrom
 	}
 	return pop.getReadAt()
@@ -242,14 +243,14 @@ func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis,
 }
 
 // estimateLaterBytes returns how much of the byteCount that id sent in [from, until) it sent from split on. It divides the bytes as
-// the reported use does, and those beyond it by time.
+// the reported use does, and those far beyond it by time.
 func (m *meter) estimateLaterBytes(id topology.PopID, from, split, until clock.Millis, byteCount int64) int64 {
 	var earlierUse, laterUse float64
 	if until-from > 2*ratePeriod {
 		// A shorter time is within the delay of the reports.
 		earlierUse, laterUse = m.estimateUsedBytes(id, from, split), m.estimateUsedBytes(id, split, until)
 	}
-	usedBytes := min(float64(byteCount), earlierUse+laterUse)
+	usedBytes := min(float64(byteCount), (1+burstShare)*(earlierUse+laterUse))
 	return int64(usedBytes*numeric.DivideOrZero(laterUse, earlierUse+laterUse) + float64(until-split)/float64(until-from)*(float64(byteCount)-usedBytes))
 }
 
