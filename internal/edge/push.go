@@ -38,6 +38,8 @@ type GatePush struct {
 	IsRenewedByPlayer bool
 	// IsEnforcedByPlayer means that the player has the module.
 	IsEnforcedByPlayer bool
+	// IsCutWithoutReport means that the grant is from a review, and moves nobody.
+	IsCutWithoutReport bool
 }
 
 // pushState is what the edge needs to decide for a session between its reports.
@@ -137,6 +139,7 @@ func (e *Edge) recordDirective(now clock.Millis, s *session, report *player.Repo
 	push := GatePush{Session: s.id, IssuedAt: now, Grant: directive.Ceiling, Pop: path, Channel: report.Channel}
 	push.IsRenewedByPlayer = report.Kind != player.Passive && report.Path != topology.NoPop
 	push.IsEnforcedByPlayer = report.Kind == player.Module
+	push.IsCutWithoutReport = e.request.IsReview && directive.MoveTo == topology.NoPop
 	if path == directive.MoveTo {
 		push.MovedAt = now
 	}

@@ -28,6 +28,8 @@ const (
 	AwaitsPayment
 	// EnforcedByPlayer marks the grant of a player that keeps to its ceiling itself.
 	EnforcedByPlayer
+	// CutWithoutReport marks a cut that an edge has decided between two reports, such as because the next one is overdue.
+	CutWithoutReport
 )
 
 var encoding = base64.RawURLEncoding

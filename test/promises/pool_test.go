@@ -114,7 +114,7 @@ func TestPoolScalesUnderLoad(t *testing.T) {
 		r.startPlayers(ctx, earlyPhaseCount, phaseCount)
 		r.waitForPlayback(1)
 		// The edges that start later must reject the first epoch too.
-		r.restartNodes([]string{r.cluster.ListLeaders(config.RoleController)[0]}, func() {})
+		r.restartInTurn(ctx, config.RoleController)
 		sleepFor(ctx, settledMs-r.world.getTimeMs())
 		startMs = r.world.getTimeMs()
 		random := r.newRandom()

@@ -176,6 +176,9 @@ func buildGateGrant(t *topology.Topology, now clock.Millis, push edge.GatePush) 
 	if push.IsEnforcedByPlayer {
 		grant.Flags |= gate.EnforcedByPlayer
 	}
+	if push.IsCutWithoutReport {
+		grant.Flags |= gate.CutWithoutReport
+	}
 	if push.Grant.ForbidsRaise {
 		grant.Flags |= gate.ForbidsRaise
 	}

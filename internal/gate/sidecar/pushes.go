@@ -67,12 +67,19 @@ func (s *server) readPushStream(ctx context.Context, edge *node) error {
 		}
 		signedAt := sentAt.Add(time.Duration(grant.SignedAtMs-openedAtMs) * time.Millisecond)
 		lag := time.Since(signedAt)
-		current := s.sessions.findOrCreate(grant.Session)
-		current.edge.Store(edge)
-		current.AcceptPush(grant, text, signedAt.Add(min(lag, 0)))
+		s.sessions.findOrCreate(grant.Session).acceptPush(edge, grant, text, signedAt.Add(min(lag, 0)))
 		if lag.Abs() > maxPushLag {
 			return fmt.Errorf("a grant arrived %v after it was signed", lag)
 		}
 	}
 	return cmp.Or(lines.Err(), io.EOF)
+}
+
+// acceptPush ignores a cut by an edge that the player has left, since that edge takes the missing reports for an outage.
+func (s *session) acceptPush(edge *node, grant gate.Grant, text string, signedAt time.Time) {
+	if last := s.edge.Load(); grant.Flags&gate.CutWithoutReport != 0 && last != nil && last != edge {
+		return
+	}
+	s.edge.Store(edge)
+	s.AcceptPush(grant, text, signedAt)
 }
