@@ -97,7 +97,7 @@ func (l *leadership) buildTerms(state *State, now clock.Millis, freeMoney money.
 	terms.ViewerRate = int64(l.computeViewerRate(model, affordableRate.Scale(numeric.DivideOrZero(target, limit)), terms.ReservedShare))
 
 	sharedRate, absoluteRate := money.Rate(s.reported.SteadyRate).Scale(maxRoomShare), sustainableRate.Scale(maxRoomFactor)
-	roomCost := sharedRate.FractionalCostOver(model.ReducedLength) + (sharedRate + absoluteRate).FractionalCostOver(model.CeilingLength+getBacklogLength(model))
+	roomCost := (sharedRate + absoluteRate).FractionalCostOver(model.CeilingLength + getBacklogLength(model))
 	abundance := min(max(roomMoneyShare*numeric.DivideOrZero(freeMoney, roomCost), 0), 1)
 	terms.RoomShare, terms.RoomRate = abundance*maxRoomShare, int64(absoluteRate.Scale(abundance))/max(1, s.reported.EdgeCount)
 	return terms

@@ -114,8 +114,7 @@ func (l *SpendLimiter) computeLacking(now clock.Millis) (lacking spending.Schedu
 	marginRate := l.computeMarginRate()
 	var roomRate money.Rate
 	if l.IsConfirmed(now) {
-		marginRate += d.ceilings.rate.Scale(l.terms.RoomShare)
-		roomRate = money.Rate(l.terms.RoomRate)
+		roomRate = d.ceilings.rate.Scale(l.terms.RoomShare) + money.Rate(l.terms.RoomRate)
 	}
 	roomEnd := findEndSlot(now + l.model.CeilingLength + leadLength)
 	poolEnd := findEndSlot(now + min(spending.PoolLength, l.model.OutageLength))
