@@ -15,6 +15,7 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [What the meter's fixes cost](meter-costs.md)
 - [Players without the module on a CDN without a gate](ungated.md)
 - [Late logs as spend](cdn-logs.md)
+- [Sessions that stop reporting](silent-sessions.md)
 
 ## Control
 
@@ -71,6 +72,7 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [Channels](channels.md)
 - [Accepting what packagers write](packager-input.md)
 - [URL signing](url-signing.md)
+- [Shared playlists](shared-playlists.md)
 - [Reading and identifying log lines](log-lines.md)
 
 ## Operation

@@ -19,6 +19,8 @@ const (
 	unexplainedFloorFactor = 1.5
 	// pauseLength is the period of the peak of the manifests. It is held for one to two periods, which outlasts a half-time break.
 	pauseLength = 15 * clock.Minute
+	// meanLength averages out the sizes of the segments.
+	meanLength = 3 * clock.Minute
 	// departureMemory is the time constant of the departure rate. Until it is measured, sessions last defaultSessionLength, as if
 	// priorDepartureCount departures had shown that.
 	departureMemory      = 20 * clock.Minute
@@ -36,7 +38,10 @@ type audience struct {
 	*message.AudienceEstimate
 	// floorRate and manifestRate are the results of the last update. measuredRate is the latter without the paused players and the margin.
 	floorRate, manifestRate, measuredRate money.Rate
-	// overheadRate is that of the last update. playingRate is its rise while silent floors were held.
+	// meanRate is measuredRate without the overhead and the noise of the segments' sizes. lastArrivalsRate is ManifestRate at the last update.
+	meanRate         money.Rate
+	lastArrivalsRate float64
+	// overheadRate is the unseen spend that is no manifest's. playingRate is its rise while silent floors were held.
 	overheadRate, playingRate money.Rate
 	// unseenCount is the viewers that only the meters show.
 	unseenCount float64
@@ -107,17 +112,15 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 		}
 	}
 	// The silent sessions that play on become overhead, which manifestRate reserves.
-	overheadRate := a.findOverheadRate(measured.unseenRate)
+	overheadRate := max(measured.unseenRate-money.Rate(a.ManifestRate), min(heldRate+endedRate, measured.unseenRate-measured.passiveRate))
 	a.playingRate, a.overheadRate = min(max(a.playingRate+overheadRate-a.overheadRate, 0), heldRate), overheadRate
 	unmeasuredRate := min(heldRate+endedRate, measured.unmeasuredRate)
 	shownRate := min(measured.unexplainedRate.Scale(unexplainedFloorFactor), max(0, heldRate+endedRate-unmeasuredRate-overheadRate))
 	keptRate := max(heldRate-a.playingRate, unmeasuredRate+shownRate)
 	a.floorRate = money.Rate(a.ActiveRate-a.Duplicate.Rate) + keptRate
-}
-
-// findOverheadRate returns the part of unseenRate that no arrival with a manifest explains.
-func (a *audience) findOverheadRate(unseenRate money.Rate) money.Rate {
-	return max(0, unseenRate-money.Rate(a.ManifestRate))
+	if lengths.isWorstCase {
+		a.floorRate = money.Rate(a.ActiveRate) + max(keptRate, heldRate)
+	}
 }
 
 // addSilent rounds the end up, so that the number of entries does not depend on length.
@@ -170,17 +173,28 @@ func getGatedShare(reported *message.Audience) float64 {
 }
 
 // countManifests sets manifestRate from the reports, and from unseenRate, which only the meters show. A fall beyond the usual departures
-// counts as a pause. arrivedRate is the recent joiners, which may be in neither.
-func (a *audience) countManifests(now clock.Millis, reported *message.Audience, unseenRate, arrivedRate money.Rate) {
+// counts as a pause. recentRate includes the joiners that neither shows yet.
+func (a *audience) countManifests(now, elapsed clock.Millis, reported *message.Audience, unseenRate, recentRate money.Rate) {
 	a.measuredRate = money.Rate(reported.ManifestRate) + unseenRate
-	peakRate := money.Rate(updatePeak(a.ManifestPeak, now, pauseLength, int64(min(a.measuredRate, money.Rate(a.ManifestRate)))))
-	a.manifestRate = max(a.measuredRate, min(max(peakRate, a.measuredRate+arrivedRate), money.Rate(a.ManifestRate)))
-	a.manifestRate += min(a.manifestRate, money.Rate(a.ManifestRate)).Scale(manifestMargin - 1)
+	// Overhead must not hide a pause.
+	playingRate := a.measuredRate - a.overheadRate
+	// A run of large segments must not count as the level to which a pause returns.
+	growthRate := money.Rate(max(0, a.ManifestRate-a.lastArrivalsRate))
+	a.lastArrivalsRate = a.ManifestRate
+	a.meanRate = min(a.meanRate+growthRate, max(a.meanRate, playingRate, recentRate))
+	a.meanRate += (playingRate - a.meanRate).Scale(1 - math.Exp(-float64(elapsed)/float64(meanLength)))
+	peakRate := money.Rate(updatePeak(a.ManifestPeak, now, pauseLength, int64(min(a.meanRate, money.Rate(a.ManifestRate)))))
+	a.manifestRate = max(playingRate, min(max(peakRate, recentRate), money.Rate(a.ManifestRate)))
+	a.manifestRate += min(a.manifestRate, money.Rate(a.ManifestRate)).Scale(manifestMargin-1) + a.overheadRate
 	a.unseenCount = numeric.DivideOrZero(min(float64(unseenRate), a.ManifestRate)*a.ManifestCount, a.ManifestRate)
 }
 
 // silentLengths are the times for which sessions can resume without a seat: a module, any other player, and one that has never reported.
-type silentLengths struct{ module, gated, joiner clock.Millis }
+type silentLengths struct {
+	module, gated, joiner clock.Millis
+	// isWorstCase means that no session is assumed to be counted twice.
+	isWorstCase bool
+}
 
 func findSilentLengths(state *State, now, idleLength clock.Millis) (lengths silentLengths) {
 	model := state.model
@@ -189,7 +203,8 @@ func findSilentLengths(state *State, now, idleLength clock.Millis) (lengths sile
 	lengths.gated, lengths.joiner = max(lengths.module, model.ReducedLength), max(minLength, model.GateCeilingLength)
 	if model.Topology.Deployment.Budget.ReservesWorstCase {
 		lengths.gated = max(lengths.gated, state.terms.findURLLifetime(now))
-		lengths.joiner = lengths.gated
+		lengths.module = max(lengths.module, maxMeterWait)
+		lengths.joiner, lengths.isWorstCase = max(lengths.gated, lengths.module), true
 	}
 	return lengths
 }

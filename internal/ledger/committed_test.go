@@ -67,7 +67,7 @@ func TestCommittedSpendStaysWithinTheCapBehindAPeriodicMeter(t *testing.T) {
 	}
 }
 
-func TestCommittedSpendStaysWithinTheCapWhileNoAdoptionCompletes(t *testing.T) {
+func TestCommittedSpendStaysWithinTheCapWhileRestartedEdgesLoseTheirReplies(t *testing.T) {
 	for _, startsMeter := range []bool{false, true} {
 		for _, restartsLeader := range []bool{false, true} {
 			t.Run(fmt.Sprint("startsMeter ", startsMeter, ", restartsLeader ", restartsLeader), func(t *testing.T) {
@@ -202,5 +202,5 @@ func TestCommittedSpendStaysWithinTheCapAfterARestoreWithAPausedEdge(t *testing.
 
 func TestCommittedSpendStaysWithinTheCapAfterALongHaltWithAPausedEdge(t *testing.T) {
 	t.Parallel()
-	require.ExpectedFailure(t, "committed_after_long_halt", checkRange("committed / cap", runRestoreWithPausedEdge(t, 168), 0, 1.001))
+	requireWithin(t, "committed / cap", runRestoreWithPausedEdge(t, 168), 0, 1.001)
 }

@@ -29,10 +29,8 @@ const (
 //
 // It is soft state. Some rounds commit a summary, from which the next leader continues.
 type meter struct {
-	model *spending.CostModel
-	terms termsHistory
-	// lowestKbps is the lowest rung of any channel.
-	lowestKbps int64
+	model      *spending.CostModel
+	terms      termsHistory
 	checkpoint clock.Millis
 	pops       []popMeter
 	// unattributed is the credit on which no edge has reported. Any PoP may have served it.
@@ -54,8 +52,10 @@ type popMeter struct {
 	queue    []*message.MeterReading
 	// baseline is the earliest of the pop-agents' window baselines that followed readings. It may be nil.
 	baseline *message.MeterReading
-	charges  estimates
-	usage    popUsage
+	// earlierReadings are those that the pop-agents have kept. They are set only until the first reading is applied.
+	earlierReadings []*message.MeterReading
+	charges         estimates
+	usage           popUsage
 	// stalledSince and stuckFrom are those of message.PopMeter.
 	stalledSince, stuckFrom clock.Millis
 	// shortfall is PopMeter.ShortfallMicros. It counts until the next rise, because the counter may have stuck.
@@ -112,7 +112,7 @@ func newMeter(state *State) *meter {
 			usage: popUsage{
 				soldRate: money.Rate(encoded.SoldRate), usedKbps: encoded.UsedKbps,
 				modeledRate: encoded.ModeledRate, offsetRate: encoded.OffsetRate, fastOffsetRate: encoded.FastOffsetRate,
-				shiftedRate: encoded.ShiftedRate, floors: decodeSilence(encoded.Floors), manifests: decodeSilence(encoded.Manifests),
+				shownRate: encoded.OffsetRate, shiftedRate: encoded.ShiftedRate, floors: decodeSilence(encoded.Floors), manifests: decodeSilence(encoded.Manifests),
 			},
 		}
 		if encoded.Reading != nil {
@@ -160,10 +160,7 @@ func (m *meter) reconfigure(state *State) {
 	if m.model == state.model {
 		return
 	}
-	m.model, m.terms, m.lowestKbps = state.model, state.terms, math.MaxInt64
-	for index := range m.model.Topology.Channels {
-		m.lowestKbps = min(m.lowestKbps, int64(m.model.Topology.Channels[index].Ladder[0]))
-	}
+	m.model, m.terms = state.model, state.terms
 	m.pops = sliceutil.Extend(m.pops, len(m.model.Topology.Pops))
 }
 

@@ -30,6 +30,8 @@ const (
 	outageReserveShare = 0.025
 	// seatFactor is the ratio of all seats to those that the edges hold.
 	seatFactor = 1.6
+	// The reserve is fixed in the last fixedReserveLength of a window. A rise of the spend would otherwise release money for a larger one.
+	fixedReserveLength = 2 * clock.Minute
 	// throttledDemandFactor is the ratio of requested to paid ceilings above which the spend limiters set the spend.
 	throttledDemandFactor = 1.07
 	// maxCountError is the share of the sessions by which their number changes in spending.GrowthPeriod without a fault or a join.
@@ -46,18 +48,22 @@ type roundSample struct {
 	at clock.Millis
 	// viewerCount is the reporting sessions. joinCount is those that have arrived since the previous round.
 	viewerCount, joinCount int64
-	// manifestRate is that of those arrivals.
-	manifestRate money.Rate
-	unspendable  money.Fractional
+	// manifestRate is that of those arrivals, and measuredRate that of all manifests before them.
+	manifestRate, measuredRate money.Rate
+	unspendable                money.Fractional
 }
 
 func (l *leadership) recordSample(now clock.Millis, reported *message.Audience) {
 	l.recentRounds = slices.DeleteFunc(l.recentRounds, func(sample roundSample) bool { return now-sample.at > spending.GrowthPeriod })
-	l.recentRounds = append(l.recentRounds, roundSample{at: now, viewerCount: reported.ViewerCount, joinCount: l.arrivals.ViewerCount, manifestRate: money.Rate(l.arrivals.ManifestRate)})
+	l.recentRounds = append(l.recentRounds, roundSample{
+		at: now, viewerCount: reported.ViewerCount, joinCount: l.arrivals.ViewerCount, manifestRate: money.Rate(l.arrivals.ManifestRate),
+		measuredRate: l.audience.measuredRate - l.audience.overheadRate,
+	})
 }
 
-// sumRecentManifests returns the manifests of the arrivals that the reports may still lack.
-func (l *leadership) sumRecentManifests() (total money.Rate) {
+// sumRecentManifests returns the manifests of some seconds ago and those that have arrived since, which the reports may still lack.
+func (l *leadership) sumRecentManifests() money.Rate {
+	total := l.recentRounds[0].measuredRate
 	for _, sample := range l.recentRounds {
 		total += sample.manifestRate
 	}
@@ -156,13 +162,15 @@ func (l *leadership) computeUnspendable(model *spending.CostModel) money.Fractio
 	holdLength := checkpointDelay + minRenewalMargin + model.CeilingLength
 	viewerCount := max(1, l.getViewerCount())
 	rate := (creditRate + s.audienceRate + money.Rate(s.reported.SeatRate).Scale(seatFactor)).Scale(1 + min(maxFinalGrowth, max(0, l.measureGrowth())*holdLength.Seconds()/viewerCount))
-	outageReserve := max(0, rate-spendRate).FractionalCostOver(model.OutageLength)
-	outageReserve = min(outageReserve, budget.limit*outageReserveShare*money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, 10*clock.Minute))))
+	if budget.until-l.meter.checkpoint > fixedReserveLength || l.outageReserve == 0 {
+		maxReserve := budget.limit * outageReserveShare * money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, 10*clock.Minute)))
+		l.outageReserve = min(max(0, rate-spendRate).FractionalCostOver(model.OutageLength), maxReserve)
+	}
 	for _, liability := range s.unreachable {
 		rate += liability.RateAt(budget.until - 1)
 	}
 	margin := float64(pacingMargin) + float64(singleViewerMargin)/math.Sqrt(viewerCount) + (model.PeakFactor-1)*float64(peakLength)
-	return l.computeTokens(rate) + max(0, rate-spendRate).FractionalCostOver(holdLength) + max(spendRate.FractionalCostOver(clock.Millis(margin)), outageReserve)
+	return l.computeTokens(rate) + max(0, rate-spendRate).FractionalCostOver(holdLength) + max(spendRate.FractionalCostOver(clock.Millis(margin)), l.outageReserve)
 }
 
 // computePaceShare returns BudgetTerms.PaceShare. Without it, viewers that have no shard which follows the price would spend the window's

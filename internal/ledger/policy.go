@@ -18,6 +18,9 @@ const (
 	// falls to nothing at scarceShare, beyond which a new audience would not fit beside the present one.
 	ampleShare  = 0.35
 	scarceShare = 0.45
+	// That share is the audience's recent peak, which keeps peakRetention after each round. The end of silent floors would otherwise
+	// lengthen the next ones.
+	peakRetention = 0.99
 	// The spare seats let the audience double, and take spareSurplusShare of the cap's rate that no session needs. The first part has
 	// at most maxSpareShare of what the audience leaves of the cap, since it competes with the ceilings' reserves.
 	spareAudienceShare = 1.1
@@ -81,8 +84,9 @@ func (l *leadership) buildTerms(state *State, now clock.Millis, freeMoney money.
 	likelySpend := s.spent - s.estimated + min(s.estimated, l.meter.estimateUnmeteredSpend(current.window)+s.estimated/4)
 	affordableRate := (current.limit - likelySpend + sustainableRate.FractionalCostOver(laterLength)).RateOver(current.until - current.from + laterLength)
 	affordableRate = max(1, min(affordableRate, sustainableRate))
+	l.peakAudienceRate = max(s.audienceRate, l.peakAudienceRate.Scale(peakRetention))
 	terms := &message.BudgetTerms{
-		RoundAtMs: int64(now), IdleLengthMs: int64(computeIdleLength(state, now, s.audienceRate)),
+		RoundAtMs: int64(now), IdleLengthMs: int64(computeIdleLength(state, now, l.peakAudienceRate)),
 		ReservedShare: numeric.DivideOrZero(s.audienceRate, affordableRate), PaceShare: l.computePaceShare(),
 	}
 	if l.meter.isUnmeasurable() {
@@ -93,7 +97,7 @@ func (l *leadership) buildTerms(state *State, now clock.Millis, freeMoney money.
 	terms.ViewerRate = int64(l.computeViewerRate(model, affordableRate.Scale(numeric.DivideOrZero(target, limit)), terms.ReservedShare))
 
 	sharedRate, absoluteRate := money.Rate(s.reported.SteadyRate).Scale(maxRoomShare), sustainableRate.Scale(maxRoomFactor)
-	roomCost := sharedRate.FractionalCostOver(model.ReducedLength) + (sharedRate + absoluteRate).FractionalCostOver(model.CeilingLength+getBacklogLength(model))
+	roomCost := (sharedRate + absoluteRate).FractionalCostOver(model.CeilingLength + getBacklogLength(model))
 	abundance := min(max(roomMoneyShare*numeric.DivideOrZero(freeMoney, roomCost), 0), 1)
 	terms.RoomShare, terms.RoomRate = abundance*maxRoomShare, int64(absoluteRate.Scale(abundance))/max(1, s.reported.EdgeCount)
 	return terms
@@ -110,7 +114,7 @@ func (l *leadership) computeViewerRate(model *spending.CostModel, affordableRate
 	forecastCount = max(1, forecastCount, expectedCount)
 	shareRate := targetManifestShare * float64(affordableRate) / forecastCount
 	if !model.FollowsGroups {
-		excessRate := max(0, float64(a.measuredRate)-taperShare*shareRate*(float64(reported.ManifestCount)+a.unseenCount))
+		excessRate := max(0, float64(min(a.meanRate, a.measuredRate))-taperShare*shareRate*(float64(reported.ManifestCount)+a.unseenCount))
 		shareRate -= excessRate / max(forecastCount-viewerCount, forecastCount/4)
 	}
 	return money.Rate(max(0, shareRate) * min(max((fullShare-reservedShare)/(fullShare-taperShare), 0), 1))

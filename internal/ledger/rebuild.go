@@ -29,7 +29,11 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 	// No receipt may have the sessions that report now.
 	reported, _ := l.leadership.sumRequests(halted, now)
 	floorRate := max(receipt.FloorRate, reported.FloorRate)
-	audienceRate := money.Rate(floorRate + receipt.ManifestRate)
+	manifestRate := receipt.ManifestRate
+	if receipt.RoundAtMs == 0 {
+		manifestRate = int64(l.measureUngatedRate(m))
+	}
+	audienceRate := money.Rate(floorRate + manifestRate)
 	totals := open.listTotals(audienceRate)
 	// The liabilities bound the spend from coveredFrom on.
 	coveredFrom := now - spending.MaxRequestAge - checkpointDelay
@@ -50,6 +54,8 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 		meterBound += money.Fractional(receipt.StuckMicros)
 	}
 	readings := make([]*message.PopMeter, len(m.pops))
+	// The counters since recentFrom replace the liabilities, if the pop-agents have restarted after the receipt.
+	recentFrom, recentMicros := receiptAt, money.Fractional(0)
 	for id := range readings {
 		pop := topology.PopID(id)
 		chain := l.listReadings(m, pop)
@@ -65,6 +71,8 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 		}
 		if until > windowStart || !m.model.Topology.Deployment.Pops[pop].Retired {
 			meteredUntil = min(meteredUntil, until)
+			from, cost := m.measureLastIncrement(pop, chain, now)
+			recentFrom, recentMicros = max(recentFrom, from), recentMicros+money.Fractional(cost)
 			meterBound += m.computeMaxCost(pop, chain, gap+max(0, coveredFrom-until))
 			receiptBound += m.computeMaxCost(pop, chain, now-receiptAt)
 		}
@@ -74,6 +82,9 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 		bound = max(knownMicros, recovered.computeSpentBound(totals, now-spending.Guard))
 	}
 	meterBound += sumIntegrals(totals, max(meteredUntil, coveredFrom), now)
+	if isComplete {
+		meterBound = min(meterBound, recovered.computeSpentBound(totals, recentFrom)+recentMicros+sumIntegrals(totals, max(meteredUntil, recentFrom), now))
+	}
 	m.openWindow(window).BoundMicros = int64(min(bound, meterBound).RoundUp())
 	m.checkpoint = findCheckpoint(windows, now)
 	version := recovered.GetSettings().Version
@@ -86,10 +97,21 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 	// The whole audience counts as silent until it reports or the meters show it, as after a pause.
 	untilMs := int64(now + findSilentLengths(recovered, now, min(maxIdleLength, 2*windows.Length)).gated)
 	rebuilt.Meter.Audience = &message.AudienceEstimate{
-		Silent: []*message.SilentFloors{{Rate: floorRate, UntilMs: untilMs}}, ManifestRate: float64(receipt.ManifestRate),
-		ManifestPeak: &message.RecentPeak{FromMs: int64(now), Previous: receipt.ManifestRate}, SettingsVersion: halted.terms.findVersionAt(recovered.roundAt),
+		Silent: []*message.SilentFloors{{Rate: floorRate, UntilMs: untilMs}}, ManifestRate: float64(manifestRate),
+		ManifestPeak: &message.RecentPeak{FromMs: int64(now), Previous: manifestRate}, SettingsVersion: halted.terms.findVersionAt(recovered.roundAt),
 	}
 	return rebuilt
+}
+
+// measureUngatedRate returns the spend rate between the last two known readings of each PoP without a gate.
+func (l *Ledger) measureUngatedRate(m *meter) (total money.Rate) {
+	for id, pop := range m.model.Topology.Pops {
+		if chain := l.listReadings(m, topology.PopID(id)); pop.Gate == "" && len(chain) > 1 && !isReset(chain[len(chain)-2], chain[len(chain)-1]) {
+			rate, _, _ := (&popMeter{readings: chain[len(chain)-2:]}).measureRate(pop.Price)
+			total += rate
+		}
+	}
+	return total
 }
 
 // recoverAccounts returns the accounts that the shards still have, and one for the rest of the money of receipt.
@@ -164,6 +186,19 @@ func (m *meter) replayReadings(pop topology.PopID, chain []*message.MeterReading
 		}
 	}
 	return windowCost, straddlingCost, until, gap
+}
+
+// measureLastIncrement returns the start and the cost of the last increment in chain. Without one on a single counter, it returns no period.
+func (m *meter) measureLastIncrement(pop topology.PopID, chain []*message.MeterReading, now clock.Millis) (from clock.Millis, cost money.Micros) {
+	if len(chain) < 2 {
+		return now - spending.Guard, 0
+	}
+	previous, last := chain[len(chain)-2], chain[len(chain)-1]
+	from = clock.Millis(previous.MeteredAtMs)
+	if last.RestartedAtMs >= previous.MeteredAtMs || isReset(previous, last) {
+		return now - spending.Guard, 0
+	}
+	return from, computeCost(m.terms.findHighestPrice(pop, from, now), previous.CumulativeBytes, last.CumulativeBytes)
 }
 
 // computeMaxCost returns the cost of the most bytes that a reading of pop could plausibly show for duration. That is

@@ -19,6 +19,8 @@ const (
 	checkpointDelay = 3 * clock.Second / 2
 	// meterCommitInterval is the period at which a round includes the meter's summary.
 	meterCommitInterval = 10 * clock.Second
+	// maxUnsummarizedGrowth is the growth of the audience from which a round includes it earlier, since a successor would miss the joiners.
+	maxUnsummarizedGrowth = 1.02
 	// maxRoundGap is the longest time between two rounds of a ledger that has no outage.
 	maxRoundGap = 3 * clock.Second
 	// steadyRetention is the part of a shard's demand that its slice keeps after each round, so that it outlasts a short dip.
@@ -42,8 +44,14 @@ type leadership struct {
 	// settlement and terms belong to the last round.
 	settlement settlement
 	terms      *message.BudgetTerms
+	// peakAudienceRate is a decaying maximum of Round.AudienceRate.
+	peakAudienceRate money.Rate
+	// outageReserve is the money that the pacing withholds for an outage of the ledger.
+	outageReserve money.Fractional
 	// channelMicros sums the ChannelUsage messages since the last round.
 	channelMicros []int64
+	// summarizedRate is the audienceRate of the last round with a summary.
+	summarizedRate money.Rate
 	// recentRounds has one element for each round of the last spending.GrowthPeriod.
 	recentRounds []roundSample
 }
@@ -67,7 +75,7 @@ func (d *shardDemand) findRecentRequest(now clock.Millis) *message.SliceRequest 
 }
 
 func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
-	estimate := &message.AudienceEstimate{Duplicate: &message.SilentFloors{}, ManifestPeak: &message.RecentPeak{}, ViewerPeak: &message.RecentPeak{}}
+	estimate := &message.AudienceEstimate{Duplicate: &message.SilentFloors{}, ManifestPeak: &message.RecentPeak{}, ViewerPeak: &message.RecentPeak{}, IdlePeak: &message.RecentPeak{}}
 	proto.Merge(estimate, state.meter.GetAudience())
 	return &leadership{
 		term: term, meter: newMeter(state), audience: audience{AudienceEstimate: estimate, overheadRate: state.audienceRate}, pacer: pacing.NewPacer(state.targetKbps), startedAt: now,
@@ -135,7 +143,8 @@ func (l *leadership) buildRound(state *State, now, checkpoint clock.Millis) (*me
 	round.Accounts = open.encode(version)
 	l.terms = l.buildTerms(state, now, freeMoney)
 	l.terms.Receipt = l.encodeReceipt(round, open)
-	if checkpoint-clock.Millis(state.meter.CheckpointMs) >= meterCommitInterval {
+	if checkpoint-clock.Millis(state.meter.CheckpointMs) >= meterCommitInterval || s.audienceRate > l.summarizedRate.Scale(maxUnsummarizedGrowth) {
+		l.summarizedRate = s.audienceRate
 		round.Meter = l.meter.encode()
 		round.Meter.Audience = l.audience.AudienceEstimate
 	}
@@ -185,12 +194,14 @@ func (l *leadership) measure(state *State, open accounts, now, checkpoint clock.
 	}
 	s.usage = m.sumUsage()
 	l.recordSample(now, reported)
-	a.countFloors(now, reported, l.arrivals, findSilentLengths(state, now, clock.Millis(l.terms.IdleLengthMs)), &s.usage)
+	// A session that is found silent got its last grant under earlier terms.
+	idleLength := clock.Millis(updatePeak(a.IdlePeak, now, spending.MaxRequestAge+2*state.model.ReportInterval, l.terms.IdleLengthMs))
+	a.countFloors(now, reported, l.arrivals, findSilentLengths(state, now, idleLength), &s.usage)
 	if state.model.FollowsGroups {
 		// A fall may be a cut of the groups' ceilings, and another cut makes room for the players that return from a pause.
 		a.ManifestPeak.Reset()
 	}
-	a.countManifests(now, reported, s.usage.unseenRate, l.sumRecentManifests())
+	a.countManifests(now, elapsed, reported, s.usage.unseenRate, l.sumRecentManifests())
 	s.audienceRate = a.floorRate + a.manifestRate
 	l.arrivals = &message.ArrivalSums{}
 	l.settlement = s

@@ -40,7 +40,9 @@ func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	window := windows.WindowAt(now)
 	ledger := &message.LedgerStatus{Window: int64(window), HaltReason: l.state.halt.GetReason(), TargetKbps: l.GetPacing().TargetKbps}
 	ledger.Term, ledger.Leading = l.host.GetLeadership(Group)
-	if current, isKnown := l.GetWindowStatus(window); isKnown {
+	current, isKnown := l.GetWindowStatus(window)
+	ledger.AwaitsFirstRound = ledger.Leading && !isKnown
+	if isKnown {
 		ledger.SpentMicros = int64(current.Spent)
 		ledger.ForecastMicros = int64(current.Forecast)
 		ledger.DoubtfulMeterPops = l.leadership.meter.listDoubtfulPops()
@@ -49,8 +51,7 @@ func (l *Ledger) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		ledger.ExcessMicros = int64(cmp.Or(l.computeExcess(window), l.computeExcess(window-1)))
 		ledger.EstimatedMicros = int64(current.Estimated)
 		s, a := &l.leadership.settlement, &l.leadership.audience
-		overheadRate := a.findOverheadRate(s.usage.unseenRate)
-		ledger.UncontrolledMicros = int64((money.Rate(s.reported.UnsteeredRate) + overheadRate).CostOver(windows.Length))
+		ledger.UncontrolledMicros = int64((money.Rate(s.reported.UnsteeredRate) + a.overheadRate).CostOver(windows.Length))
 		ledger.EnforcedViewerCount = s.reported.ViewerCount - s.reported.ManifestCount
 		ledger.ManifestViewerCount = s.reported.ManifestCount + int64(a.unseenCount)
 		ledger.CommittedMicros = int64(current.Committed)

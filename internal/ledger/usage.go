@@ -20,6 +20,8 @@ type popUsage struct {
 	// modeledRate is the unseen arrivals less their expected departures. offsetRate and fastOffsetRate are means of what the meter has
 	// shown beyond that and the reported use.
 	modeledRate, offsetRate, fastOffsetRate float64
+	// shownRate is the offset without its delay, as far as noise and credit do not explain that.
+	shownRate float64
 	// recentOffsets has the fast offsets that span persistenceLength, oldest first.
 	recentOffsets []offsetSample
 	// shiftedRate is the part of the unseen spend that other PoPs' meters have taken over since this one stopped.
@@ -86,7 +88,7 @@ func (m *meter) addCharges(from, until clock.Millis) {
 		// The use beyond the grants is overhead, which the offsets measure.
 		usedRate, chargedRate := min(pop.usage.soldRate, m.getUsedRate(topology.PopID(id))), m.getChargedRate(topology.PopID(id))
 		// A remainder below every rendition is no session.
-		if until > from && chargedRate >= m.model.Topology.Pops[id].Price.RateAt(m.lowestKbps)/2 {
+		if until > from && chargedRate >= m.model.Topology.Pops[id].Price.RateAt(int64(m.model.Topology.LowestKbps))/2 {
 			pop.charges = pop.charges.add(estimate{
 				from: from, until: until, cost: chargedRate.FractionalCostOver(until - from), used: usedRate.FractionalCostOver(until - from),
 				modeled: money.Rate(pop.usage.modeledRate).FractionalCostOver(until - from),
@@ -115,24 +117,28 @@ func (m *meter) sumChargedRates() (total money.Rate) {
 type usage struct {
 	// spendRate is the current spend rate at the mean size of the segments. unseenRate is its part that no report shows.
 	spendRate, unseenRate money.Rate
-	// unexplainedRate is the recent spend that neither the reports nor unseenRate explain.
+	// passiveRate is the part of unseenRate that unseen arrivals explain.
+	passiveRate money.Rate
+	// unexplainedRate is the lasting spend that neither the reports nor unseenRate explain.
 	unexplainedRate money.Rate
 	// unmeasuredRate is the silent floors whose meters have not measured them yet.
 	unmeasuredRate money.Rate
 }
 
 func (m *meter) sumUsage() (total usage) {
-	var usedRate, offsetRate, currentRate, soldRate, modeledRate money.Rate
+	var usedRate, offsetRate, currentRate, recentRate, unusedRate, modeledRate money.Rate
 	for id := range m.pops {
 		pop := &m.pops[id]
 		u := &pop.usage
 		popUsedRate := pop.charges.sumFields(m.checkpoint-ratePeriod, m.checkpoint).used.RateOver(ratePeriod)
 		unseenRate := max(u.getUnseenRate(), -popUsedRate)
 		usedRate += popUsedRate
-		soldRate += u.soldRate
+		recentRate += popUsedRate + money.Rate(max(0, u.fastOffsetRate))
+		unusedRate += max(0, u.soldRate-m.getUsedRate(topology.PopID(id)))
 		modeledRate += money.Rate(u.modeledRate)
 		offsetRate += unseenRate
-		unexplainedRate := money.Rate(u.fastOffsetRate - max(u.offsetRate, -u.modeledRate))
+		lowestRate, _ := u.findOffsetRange()
+		unexplainedRate := money.Rate(lowestRate - max(u.offsetRate, -u.modeledRate))
 		if m.checkpoint > m.incompleteUntil+2*offsetLength {
 			// Large segments are the likelier cause while no sessions are missing.
 			unexplainedRate -= (popUsedRate + unseenRate).Scale(m.model.PeakFactor - 1)
@@ -145,7 +151,8 @@ func (m *meter) sumUsage() (total usage) {
 		currentRate += unseenRate
 	}
 	// Large segments cost more than the reported use. Credit has paid for that, so it counts only as far as unseen arrivals explain it.
-	total.unseenRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)), offsetRate-max((usedRate+total.unexplainedRate).Scale(useTolerance), soldRate-usedRate))
+	total.passiveRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)))
+	total.unseenRate = max(total.passiveRate, offsetRate-max(recentRate.Scale(useTolerance), unusedRate))
 	// A difference that no segment size can cause counts at once.
 	noiseRate := (usedRate + max(0, offsetRate)).Scale(m.model.PeakFactor - 1)
 	total.spendRate = max(0, usedRate+min(max(offsetRate, currentRate-noiseRate), currentRate+noiseRate))
@@ -156,7 +163,7 @@ func (m *meter) sumUsage() (total usage) {
 func (m *meter) listUnmeteredPops() (pops []uint32) {
 	for id := range m.pops {
 		pop := &m.pops[id]
-		if pop.usage.getUnseenRate() >= m.model.Topology.Pops[id].Price.RateAt(m.lowestKbps) && (pop.getReadAt() == 0 || pop.hasStopped(m.checkpoint)) {
+		if pop.usage.getUnseenRate() >= m.model.Topology.Pops[id].Price.RateAt(int64(m.model.Topology.LowestKbps)) && (pop.getReadAt() == 0 || pop.hasStopped(m.checkpoint)) {
 			pops = append(pops, uint32(id))
 		}
 	}

@@ -48,6 +48,8 @@ type buyer struct {
 	edge       topology.NodeID
 	request    *message.CreditRequest
 	isAnswered bool
+	// areSeatsSettled means that the seats of request have expired.
+	areSeatsSettled bool
 	// credit is the last reply, or nil. unmet is what it lacked, and soldSeatRate the seats that it had.
 	credit       *message.Credit
 	unmet        spending.Schedule
@@ -58,9 +60,13 @@ func (b *buyer) getAge(now clock.Millis) clock.Millis { return now - clock.Milli
 
 // NewSeller continues from state, which is the shard's committed one or nil.
 func NewSeller(now clock.Millis, env role.Environment, shard topology.ShardID, state *message.Escrow) *Seller {
-	return &Seller{
+	s := &Seller{
 		shard: shard, send: env.Send, startedAt: now, processStartedAt: env.StartedAt, state: state, allocated: spending.DecodeSchedule(state.GetAllocated()),
 	}
+	if arrivals := state.GetArrivals(); arrivals != nil {
+		spending.AddArrivals(s.arrivals.OpenBatch(), arrivals)
+	}
+	return s
 }
 
 // RecordRequest queues request for the next sale, unless it is no newer than the last of its process.
@@ -78,6 +84,7 @@ func (s *Seller) RecordRequest(now clock.Millis, edge topology.NodeID, request *
 	if request.SentAtMs <= b.request.GetSentAtMs() {
 		return
 	}
+	b.areSeatsSettled = false
 	if request.Arrivals != nil && request.Arrivals.Sequence != b.request.GetArrivals().GetSequence() {
 		spending.AddArrivals(s.arrivals.OpenBatch(), request.Arrivals)
 	}
@@ -128,6 +135,7 @@ func (s *Seller) BuildRecord(now clock.Millis) *message.Escrow {
 	s.soldAt = now
 	from := now - clock.Second - spending.Guard
 	record := &message.Escrow{OpenedAtMs: cmp.Or(s.state.GetOpenedAtMs(), int64(now)), Slice: s.offered, AllocatedSeatRate: s.state.GetAllocatedSeatRate()}
+	record.Arrivals = s.arrivals.SumBatches()
 	s.pending = &sale{record: record, allocated: s.allocated.DropBefore(from)}
 	bound := spending.DecodeSchedule(s.state.GetAllocated())
 	if factor := s.offered.GetRiseFactor(); factor > 1 {

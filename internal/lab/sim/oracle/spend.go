@@ -20,6 +20,8 @@ import (
 const (
 	// maxReadingDelay is the longest delay at which no later reading can overtake one.
 	maxReadingDelay = 150
+	// maxCheckpointAge is how much of the time before a round the spend in the status may lack.
+	maxCheckpointAge = 3 * clock.Second
 	// countingTime covers a session's next report, its edge's count of the sessions, and the way to a round.
 	countingTime = 5 * clock.Second
 )
@@ -83,6 +85,7 @@ func (w *spendWatcher) observeLeader() {
 	w.term = status.Ledger.GetTerm()
 	w.leader = c.FindLeader(config.RoleLedger, 0)
 	if isSteady {
+		w.recordSpent(status.Ledger)
 		if w.checksStatus {
 			w.checkStatus(leader, status.Ledger)
 		}
@@ -132,6 +135,17 @@ func (w *spendWatcher) recordBound(sentAt clock.Millis, receipt *message.Receipt
 	}
 }
 
+// recordSpent adds the spend that steer status shows as a bound. Unlike a round's, it has no tokens that could hide an error of the
+// meter. It only estimates the spend of manifests.
+func (w *spendWatcher) recordSpent(status *message.LedgerStatus) {
+	windows := w.topology.Windows
+	start := windows.StartOf(topology.BudgetWindow(status.Window)) - windows.Origin
+	until := min(clock.Millis(status.RoundAtMs)-windows.Origin, w.simulation.Cluster.Now()) - maxCheckpointAge
+	if until > start && w.simulation.Scenario.Conditions == nil {
+		w.bounds = append(w.bounds, spendBound{int(start/clock.Second) + 1, int(until / clock.Second), status.SpentMicros})
+	}
+}
+
 // ExpectStatusWithinCap checks the committed spend that steer status shows, which is an upper bound of the one that the oracle always
 // checks. It may rise above the cap only with a change of the settings, a restore, spend that no grant limits, or sessions that play
 // without a floor.
@@ -175,12 +189,38 @@ func (w *spendWatcher) checkPendingCap(window topology.BudgetWindow, committed f
 // checkBounds checks that no round has counted less than the PoPs had billed. Pacing hides most such errors from the cap.
 func (w *spendWatcher) checkBounds() {
 	for _, bound := range w.bounds {
-		if lowest := w.bill.sumLowest(bound.fromSecond, bound.untilSecond); float64(bound.micros) < lowest {
+		if lowest := w.bill.sumLowest(bound.fromSecond, bound.untilSecond); float64(bound.micros) < lowest && float64(bound.micros) < lowest-w.sumHiddenSpend(bound.untilSecond) {
 			w.result.AddViolation(checker.Budget, "the ledger's bound for the seconds from %d to %d is %d micro-dollars, and the PoPs billed %.0f",
 				bound.fromSecond, bound.untilSecond, bound.micros, lowest)
 			return
 		}
 	}
+}
+
+// sumHiddenSpend returns the spend that the last rising readings up to untilSecond have left out. The ledger trusts those.
+func (w *spendWatcher) sumHiddenSpend(untilSecond int) (total float64) {
+	for id := range w.readings {
+		pop, hidden := topology.PopID(id), 0.0
+		var last *message.MeterReading
+		for _, reading := range w.readings[id].sent {
+			second := int((clock.Millis(reading.MeteredAtMs) - w.topology.Windows.Origin) / clock.Second)
+			if second > untilSecond || reading.MeteredAtMs <= last.GetMeteredAtMs() {
+				continue
+			}
+			if reading.MeterEpoch != w.readings[id].sent[0].MeterEpoch || reading.CumulativeBytes < last.GetCumulativeBytes() {
+				break
+			}
+			if reading.CumulativeBytes > last.GetCumulativeBytes() {
+				hidden = -float64(w.topology.Pops[pop].Price.CostOf(reading.CumulativeBytes))
+				for _, micros := range w.bill.initialMicros[:max(0, min(second, len(w.bill.initialMicros)))] {
+					hidden += float64(micros[pop])
+				}
+			}
+			last = reading
+		}
+		total += max(0, hidden)
+	}
+	return total
 }
 
 // checkCaps is the checker's test of each window, at the prices and caps that operators have set since the start.

@@ -27,6 +27,9 @@ func (w *budgetWatcher) refreshTariff(edge *edgeAccount) {
 		}
 	}
 	if w.tariffs[t] != edge.tariff {
+		if edge.tariff != nil {
+			w.tariffChangedAt = w.simulation.Cluster.Now()
+		}
 		edge.previousTariff, edge.tariff, edge.tariffFrom = edge.tariff, w.tariffs[t], w.simulation.Cluster.Now()
 	}
 }
@@ -63,7 +66,7 @@ func (t *tariff) computeHighestFloor(s *sessionGrants) int64 {
 		kbps = max(kbps, spending.ComputeRetryKbps(channel))
 	}
 	if s.kind == player.Module {
-		return int64(price) * (kbps + channel.ReloadBilledKbps)
+		kbps += channel.ReloadBilledKbps
 	}
 	for _, pop := range t.Regions[s.cohort.Region()].Pops {
 		if !t.Pops[pop].Premium {
