@@ -18,6 +18,30 @@ headroom, the peers' health, the freeze, and the status.
 
 These are reasoned and simulated, not searched exhaustively.
 
+## 3 to 30 edges and back
+
+`TestPoolScalesUnderLoad`: 1,000 gated viewers on 4 cores. The pool grows to 30, the balancer closes all connections, 10 edges are killed, and 17 get SIGTERM. One run each, with expiring credit.
+No check of a promise found a violation. The target was 0.98 to 1.02 of the earlier bitrate, and under 0.1% of the joins failed; so few joins cannot show the latter.
+
+| Version | Cap | Bitrate in any 10 s | Failed joins |
+|---|---|---|---|
+| The gates call the balancer | binds | about half, for 30 s | 1 of 265, at the kill |
+| The gates call every member | loose | 0.83 to 1.00 | 0 of 134 |
+| A gate ignores the cuts of an edge that the player has left | loose | 0.983 to 1.017 | 0 of 153 |
+| The same | binds | 0.977 to 1.066 | 0 of 157 |
+
+The dip to 0.83 looked like new edges without credit. But the modules' ceilings held, and only what the gates served fell: the former edge took the missing polls for an outage, and its cut was the newer grant.
+Dating such a cut by the last report would also order it, but the time of issue has other uses in the gate and the oracle.
+
+## 2,500 members
+
+20 pools of 125 simulated members, 140 PoPs, 40 shards, 20 pop-agents and 20,000 viewers. The figures are the busiest core's CPU time, without the transport, from a temporary counter in the simulator.
+
+| | Pop-agent | Controller | Ledger | Edge |
+|---|---|---|---|---|
+| Each token request scans all accounts, and sorts all clocks | 221% | 4.5% | 2.8% | 0.6% |
+| Running sums, and one list of clocks a second | 11% | 4.5% | 3.0% | 0.6% |
+
 **Tests.** `internal/runtime/node/pool_test.go`, `internal/lab/sim/systemtest/pool_test.go`, and `TestPoolScalesUnderLoad` on real processes.
 
 ## The chart's bootstrap
