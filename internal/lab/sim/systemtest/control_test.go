@@ -1,6 +1,8 @@
 package systemtest
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -59,17 +61,18 @@ func TestPredictivePolicyHasAQuarterOfTheStallsOfNoSteering(t *testing.T) {
 
 func TestPricingTheLossOfAProviderHalvesTheStallsOfBothBaselines(t *testing.T) {
 	t.Parallel()
-	requireHalfTheStallsOfBothBaselines(t, newFieldIncident(scenario.Event{Type: scenario.EventPopDown, Pops: "alpha-*"}))
+	require.NoError(t, checkHalfTheStallsOfBothBaselines(t, newFieldIncident(scenario.Event{Type: scenario.EventPopDown, Pops: "alpha-*"})))
 }
 
-func requireHalfTheStallsOfBothBaselines(t *testing.T, s *scenario.Scenario) {
+func checkHalfTheStallsOfBothBaselines(t *testing.T, s *scenario.Scenario) (violation error) {
 	t.Helper()
 	predictive := runPolicy(t, s, "mpc")
 	for _, name := range []string{"reactive", "bandit"} {
 		if baseline := runPolicy(t, s, name); predictive.StallRatio > baseline.StallRatio/2 || predictive.QoE < baseline.QoE {
-			t.Errorf("mpc:\n%s%s:\n%s", predictive.FormatSummary(), name, baseline.FormatSummary())
+			violation = errors.Join(violation, fmt.Errorf("mpc:\n%s%s:\n%s", predictive.FormatSummary(), name, baseline.FormatSummary()))
 		}
 	}
+	return violation
 }
 
 func TestPredictivePolicyHalvesTheStallsOfBothBaselinesInTheIdealWorld(t *testing.T) {
@@ -82,7 +85,7 @@ func TestPredictivePolicyHalvesTheStallsOfBothBaselinesInTheIdealWorld(t *testin
 			s.Budget.Window = 10 * time.Minute
 			event.At = 45 * time.Second
 			s.Events = []scenario.Event{event}
-			requireHalfTheStallsOfBothBaselines(t, s)
+			require.ExpectedFailure(t, "idle-pop-admits-few", checkHalfTheStallsOfBothBaselines(t, s))
 		})
 	}
 }

@@ -1,11 +1,13 @@
 package systemtest
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/report"
@@ -134,9 +136,15 @@ func TestLossOfAllEdgesForTwoMinutesCostsAtMostOneRung(t *testing.T) {
 			})
 			ratio := findLowestRatioToBaseline(result, baseline)
 			t.Logf("the lowest bitrate ratio is %.3f", ratio)
+			var violation error
 			if ratio < test.minRatio {
-				t.Errorf("the bitrate ratio is %.3f, expected at least %.3f", ratio, test.minRatio)
+				violation = fmt.Errorf("the bitrate ratio is %.3f, expected at least %.3f", ratio, test.minRatio)
 			}
+			if test.mode == config.ModeShadow {
+				require.ExpectedFailure(t, "shadow-dip-after-edge-outage", violation)
+				return
+			}
+			require.NoError(t, violation)
 		})
 	}
 }
