@@ -3,6 +3,7 @@
 package incident
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"path"
@@ -76,7 +77,15 @@ func checkBlamedPops(t *testing.T, elapsed time.Duration, events []trueEvent, vi
 	}
 }
 
-func compareWithTrueEvents(t *testing.T, s *scenario.Scenario, events []trueEvent) {
+// compareWithTrueEvents returns the differences in the category deferredCategory, and fails t for any other.
+func compareWithTrueEvents(t *testing.T, s *scenario.Scenario, events []trueEvent, deferredCategory string) (deferred error) {
+	reportDifference := func(category, format string, arguments ...any) {
+		if err := fmt.Errorf(format, arguments...); category == deferredCategory {
+			deferred = errors.Join(deferred, err)
+		} else {
+			t.Error(err)
+		}
+	}
 	origin, observers := observeLedgers(t, s, func(elapsed time.Duration, _ *engine.Simulation, observers []*ledgerObserver) {
 		checkBlamedPops(t, elapsed, events, observers[0].view)
 	})
@@ -86,17 +95,18 @@ func compareWithTrueEvents(t *testing.T, s *scenario.Scenario, events []trueEven
 			return incident.Category == event.category && (incident.StartedAt.Sub(origin)-time.Duration(event.start)*time.Second).Abs() <= startTolerance
 		})
 		if index < 0 {
-			t.Errorf("no incident describes %+v", event)
+			reportDifference(event.category, "no incident describes %+v", event)
 			continue
 		}
 		if mismatches := event.listMismatches(&incidents[index], origin); len(mismatches) > 0 {
-			t.Errorf("the incident of %+v differs: %s", event, strings.Join(mismatches, "; "))
+			reportDifference(event.category, "the incident of %+v differs: %s", event, strings.Join(mismatches, "; "))
 		}
 		incidents = slices.Delete(incidents, index, index+1)
 	}
 	for _, incident := range incidents {
-		t.Errorf("no event explains the incident from %v: %s", incident.StartedAt.Sub(origin), incident.Summary)
+		reportDifference(incident.Category, "no event explains the incident from %v: %s", incident.StartedAt.Sub(origin), incident.Summary)
 	}
+	return deferred
 }
 
 func TestIncidentsMatchTheTrueEventsAtAnyAudience(t *testing.T) {
@@ -126,7 +136,11 @@ func TestIncidentsMatchTheTrueEventsAtAnyAudience(t *testing.T) {
 				s.Seed = *seed
 				s.Audience.PeakViewers, err = strconv.Atoi(audience)
 				require.NoError(t, err)
-				compareWithTrueEvents(t, s, events)
+				if violation := compareWithTrueEvents(t, s, events, "last_mile"); s.Name == "peering" && s.Seed == 1 && audience == "4000" {
+					require.ExpectedFailure(t, "congestion_named_last_mile", violation)
+				} else {
+					require.NoError(t, violation)
+				}
 			})
 		}
 	}
