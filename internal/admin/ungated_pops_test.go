@@ -93,6 +93,8 @@ func checkChangeNeedsMoney(t *testing.T, playerKind string, editProviders func(*
 		output, err := o.tryCommand("settings", "apply", "--reason", "test", "--dry-run")
 		return err != nil && strings.Contains(output, "its present players would then commit")
 	})
+	// The floors of the same players make a lower cap pending.
+	o.run("cap 0.000001 --dry-run", "PENDING", "the lowest possible cap")
 	d.Budget.CapDollars = 900
 	o.applyDeployment(expectedOutput)
 }
