@@ -3,7 +3,6 @@
 package incident
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"path"
@@ -77,15 +76,7 @@ func checkBlamedPops(t *testing.T, elapsed time.Duration, events []trueEvent, vi
 	}
 }
 
-// compareWithTrueEvents returns the differences in the category deferredCategory, and fails t for any other.
-func compareWithTrueEvents(t *testing.T, s *scenario.Scenario, events []trueEvent, deferredCategory string) (deferred error) {
-	reportDifference := func(category, format string, arguments ...any) {
-		if err := fmt.Errorf(format, arguments...); category == deferredCategory {
-			deferred = errors.Join(deferred, err)
-		} else {
-			t.Error(err)
-		}
-	}
+func compareWithTrueEvents(t *testing.T, s *scenario.Scenario, events []trueEvent) {
 	origin, observers := observeLedgers(t, s, func(elapsed time.Duration, _ *engine.Simulation, observers []*ledgerObserver) {
 		checkBlamedPops(t, elapsed, events, observers[0].view)
 	})
@@ -95,18 +86,17 @@ func compareWithTrueEvents(t *testing.T, s *scenario.Scenario, events []trueEven
 			return incident.Category == event.category && (incident.StartedAt.Sub(origin)-time.Duration(event.start)*time.Second).Abs() <= startTolerance
 		})
 		if index < 0 {
-			reportDifference(event.category, "no incident describes %+v", event)
+			t.Errorf("no incident describes %+v", event)
 			continue
 		}
 		if mismatches := event.listMismatches(&incidents[index], origin); len(mismatches) > 0 {
-			reportDifference(event.category, "the incident of %+v differs: %s", event, strings.Join(mismatches, "; "))
+			t.Errorf("the incident of %+v differs: %s", event, strings.Join(mismatches, "; "))
 		}
 		incidents = slices.Delete(incidents, index, index+1)
 	}
 	for _, incident := range incidents {
-		reportDifference(incident.Category, "no event explains the incident from %v: %s", incident.StartedAt.Sub(origin), incident.Summary)
+		t.Errorf("no event explains the incident from %v: %s", incident.StartedAt.Sub(origin), incident.Summary)
 	}
-	return deferred
 }
 
 func TestIncidentsMatchTheTrueEventsAtAnyAudience(t *testing.T) {
@@ -136,11 +126,7 @@ func TestIncidentsMatchTheTrueEventsAtAnyAudience(t *testing.T) {
 				s.Seed = *seed
 				s.Audience.PeakViewers, err = strconv.Atoi(audience)
 				require.NoError(t, err)
-				if violation := compareWithTrueEvents(t, s, events, "last_mile"); s.Name == "peering" && s.Seed == 1 && audience == "4000" {
-					require.ExpectedFailure(t, "congestion_named_last_mile", violation)
-				} else {
-					require.NoError(t, violation)
-				}
+				compareWithTrueEvents(t, s, events)
 			})
 		}
 	}
