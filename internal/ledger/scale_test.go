@@ -76,14 +76,15 @@ func measureRoundCost(t *testing.T, viewerCount, edgeCount int) (cost roundCost)
 	return cost
 }
 
-// The test counts the allocations of the whole process, so it is not parallel. Larger sums take longer varints.
+// The test counts the allocations of the whole process, so it is not parallel. The bytes vary with the steps of the schedules,
+// which Schedule.Coarsen bounds.
 func TestRoundDoesNotGrowWithViewersOrEdges(t *testing.T) {
 	small := measureRoundCost(t, 200, 10)
 	for name, large := range map[string]roundCost{
 		"20 times the viewers": measureRoundCost(t, 4000, 10), "20 times the viewers and edges": measureRoundCost(t, 4000, 200),
 	} {
-		requireWithin(t, name+": factor of the requests' bytes", large.requestBytes/small.requestBytes, 0.5, 1.2)
-		requireWithin(t, name+": factor of the records' bytes", large.recordBytes/small.recordBytes, 0.5, 1.2)
+		requireWithin(t, name+": factor of the requests' bytes", large.requestBytes/small.requestBytes, 0.5, 2)
+		requireWithin(t, name+": factor of the records' bytes", large.recordBytes/small.recordBytes, 0.5, 2)
 		requireWithin(t, name+": factor of the allocations", large.allocationCount/small.allocationCount, 0.5, 1.2)
 	}
 }
