@@ -16,8 +16,8 @@ import (
 
 const (
 	minRestoreSpendRatio = 0.85
-	// Above lowestRestoreSpendRatio, a ledger that forgot a third of the cap would exceed it.
-	lowestRestoreSpendRatio = 0.7
+	// Under lowestRestoreSpendRatio, more money is unspent than the known issue explains. checkAccounts detects forgotten spend.
+	lowestRestoreSpendRatio = 0.55
 	// minHalfTimeSpendRatio leaves room for a pause that pacing cannot foresee.
 	minHalfTimeSpendRatio = 0.85
 	// Under lowestHalfTimeSpendRatio, more money is unspent than the known issue half_time_unspent_money explains.

@@ -185,8 +185,8 @@ func (l *SpendLimiter) recordUnseenReport(c *SessionCharge, report *player.Repor
 	spending.OpenPopArrivals(batch, uint32(report.Path)).UnseenRate -= int64(l.model.ComputeLastingRate(report, report.Path))
 }
 
-// recordUnadmittedReport makes an arrival of a session that plays although no edge has admitted it. It cannot wait for a seat.
-// It is no growth of the audience, which the pacing would extrapolate.
+// recordUnadmittedReport makes an arrival of a session that plays although no edge has admitted it. It cannot wait for a seat, and
+// is no growth of the audience.
 func (l *SpendLimiter) recordUnadmittedReport(c *SessionCharge, report *player.Report) {
 	if c.lastingRate != 0 || report.Issuer != 0 || l.model.IsUnbounded(report.Kind, report.Path) {
 		return
