@@ -15,6 +15,7 @@ var (
 	reportAnySequence = edit{"edge/leases.go", "if next.Sequence > current.lease.Sequence {", "if next.Sequence != current.lease.Sequence {"}
 	acceptAnyAge      = edit{"edge/leases.go", "now-clock.Millis(batch.TelemetryOldestMs) > telemetry.MaxUsableAge", "false"}
 	ignoreCredit      = edit{"edge/spendlimit/supplier.go", "l.pool.addCredit(schedule)", "l.pool.addCredit(spending.NewConstant(1 << 40))"}
+	ignoreSeats       = edit{"edge/spendlimit/seats.go", "if seatRate <= l.seats.sumRates() ||", "if true ||"}
 	neverUnconfirm    = edit{"controller/plan.go",
 		"now-clock.Millis(l.price.GetIssuedAtMs()) <= confirmationTimeout", "l.price != nil"}
 	acceptAnyClock     = edit{"protocol/player/clocks.go", "if id == c.Own {", "if true {"}
@@ -58,7 +59,7 @@ var plantedBugs = []mutation{
 	{"ceiling outlasts its credit", checker.Budget, []edit{{"edge/spendlimit/authorize.go", "min(now+ceilingLength, o.ceilingEnd.getStart())", "now + ceilingLength"}}},
 	{"reduced step outlasts its credit", checker.Budget, []edit{
 		{"edge/spendlimit/authorize.go", "min(now+reducedLength, o.reducedEnd.getStart())", "now + reducedLength"}}},
-	{"joiner needs no seat", checker.Budget, []edit{{"edge/spendlimit/seats.go", "if seatRate <= l.seats.sumRates() ||", "if true ||"}}},
+	{"joiner needs no seat", checker.Budget, []edit{ignoreSeats}},
 	{"missing meter reading counts as zero", checker.Budget, []edit{
 		{"ledger/round.go", "metered := s.spent - s.estimated", "s.spent -= s.estimated\nmetered := s.spent"}}},
 	{"stuck counter is an idle PoP", checker.Budget, []edit{{"ledger/reading.go", "pop.stuckFrom = pop.getMeteredAt()", "pop.stuckFrom = 0"}}},
@@ -147,7 +148,7 @@ var removedGuards = []removedGuard{
 		"TestHerdOffAPopWith300000ViewersStaysWithinHeadroom", "headroom: "},
 	{mutation{name: "woken controller without fencing", edits: []edit{acceptAnyNonce, acceptAnyEpoch, acceptAnySequence, reportAnySequence, acceptAnyAge}},
 		"TestControllerThatWakesFromA20SecondPauseIsRejected", "fencing: "},
-	{mutation{name: "partition without escrow", edits: []edit{neverUnconfirm, ignoreCredit,
+	{mutation{name: "partition without escrow", edits: []edit{neverUnconfirm, ignoreCredit, ignoreSeats,
 		{"controller/plan.go", "record.BudgetConfirmed && oldest.include(now, l.price.OldestMs)", "record.BudgetConfirmed"},
 		{"edge/spendlimit/limiter.go", "return now-clock.Millis(l.terms.RoundAtMs) <= spending.ConfirmationTimeout", "return true"}}},
 		"TestFiftyShardsCutOffFromTheLedgerStayWithinTheCap", "budget: the PoPs billed"},
