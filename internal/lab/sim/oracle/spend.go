@@ -197,26 +197,29 @@ func (w *spendWatcher) checkBounds() {
 	}
 }
 
-// sumHiddenSpend returns the spend that the last rising readings up to untilSecond have left out. The ledger trusts those.
+// sumHiddenSpend returns the spend that the last rising readings of a round that covers untilSecond have left out. The ledger trusts those.
 func (w *spendWatcher) sumHiddenSpend(untilSecond int) (total float64) {
 	for id := range w.readings {
-		pop, hidden := topology.PopID(id), 0.0
-		var last *message.MeterReading
-		for _, reading := range w.readings[id].sent {
+		var hidden, billed, shown float64
+		log, billedUntil := &w.readings[id], 0
+		for _, reading := range log.sent {
 			second := int((clock.Millis(reading.MeteredAtMs) - w.topology.Windows.Origin) / clock.Second)
-			if second > untilSecond || reading.MeteredAtMs <= last.GetMeteredAtMs() {
+			if second < billedUntil || second > untilSecond+int(maxCheckpointAge/clock.Second)+1 || reading.MeterEpoch != log.sent[0].MeterEpoch {
 				continue
 			}
-			if reading.MeterEpoch != w.readings[id].sent[0].MeterEpoch || reading.CumulativeBytes < last.GetCumulativeBytes() {
-				break
+			for ; billedUntil < min(second, len(w.bill.initialMicros)); billedUntil++ {
+				billed += float64(w.bill.initialMicros[billedUntil][id])
 			}
-			if reading.CumulativeBytes > last.GetCumulativeBytes() {
-				hidden = -float64(w.topology.Pops[pop].Price.CostOf(reading.CumulativeBytes))
-				for _, micros := range w.bill.initialMicros[:max(0, min(second, len(w.bill.initialMicros)))] {
-					hidden += float64(micros[pop])
+			// The round may have applied any of the readings from untilSecond on.
+			if cost := float64(w.topology.Pops[id].Price.CostOf(reading.CumulativeBytes)); cost > shown {
+				if shown = min(cost, billed); second < untilSecond || billed-shown > hidden {
+					hidden = billed - shown
+				}
+				// A false jump of the counter does not hide its later rises.
+				if cost <= 2*billed {
+					shown = cost
 				}
 			}
-			last = reading
 		}
 		total += max(0, hidden)
 	}
