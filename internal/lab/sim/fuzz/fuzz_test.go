@@ -18,7 +18,7 @@ func runPlan(t *testing.T, plan *Plan) *Outcome {
 }
 
 // openSeeds show known issues, and have their own tests.
-var openSeeds = []uint64{247, 919, 949, 1084}
+var openSeeds = []uint64{247, 919, 949}
 
 // runCampaign fails the test for each of the seeds from 1 to seedCount that fails, except openSeeds.
 func runCampaign(t *testing.T, seedCount uint64) *Summary {

@@ -47,11 +47,6 @@ func TestBoundCoversStuckCountersWhileNoShardReports(t *testing.T) {
 	require.ExpectedFailure(t, "stuck_counters_without_reports", collectViolations(t, "the ledger's bound", listReducedPlan(247, 8, 115, 127)))
 }
 
-func TestSilentFloorsLastAsLongAsTheirGrantsAfterARestore(t *testing.T) {
-	t.Parallel()
-	require.ExpectedFailure(t, "silent_floors_end_early", collectViolations(t, "a bill of", []*Plan{NewPlan(1084)}))
-}
-
 func TestGrantsFitTheCreditAfterAPriceCut(t *testing.T) {
 	t.Parallel()
 	require.ExpectedFailure(t, "unpaid_grant_after_price_cut", collectViolations(t, "has granted a rate", []*Plan{NewPlan(949)}))

@@ -210,14 +210,11 @@ func (w *spendWatcher) sumHiddenSpend(untilSecond int) (total float64) {
 			for ; billedUntil < min(second, len(w.bill.initialMicros)); billedUntil++ {
 				billed += float64(w.bill.initialMicros[billedUntil][id])
 			}
-			// The round may have applied any of the readings from untilSecond on.
-			if cost := float64(w.topology.Pops[id].Price.CostOf(reading.CumulativeBytes)); cost > shown {
-				if shown = min(cost, billed); second < untilSecond || billed-shown > hidden {
+			// The ledger drops a false jump of the counter.
+			if cost := float64(w.topology.Pops[id].Price.CostOf(reading.CumulativeBytes)); cost > shown && cost <= 2*billed {
+				// The round may have applied any of the readings from untilSecond on.
+				if shown = cost; second < untilSecond || billed-shown > hidden {
 					hidden = billed - shown
-				}
-				// A false jump of the counter does not hide its later rises.
-				if cost <= 2*billed {
-					shown = cost
 				}
 			}
 		}
