@@ -157,7 +157,7 @@ func (p *Pacer) approachTarget(input Input, spendKbps float64) float64 {
 	if last == 0 {
 		return clearing
 	}
-	if input.MinRate > p.status.TargetRate {
+	if input.MinRate > p.status.TargetRate && !input.IsRateUnknown {
 		// The spend that no target can lower leaves no money.
 		return p.demand.findTarget(0)
 	}
