@@ -20,6 +20,6 @@
 - Counting the expired seats of every edge process committed up to 1.04 of the cap under repeated restarts.
 - Funding all that the edges need for 45 s before any other reserve kept 2,070 kbit/s under repeated kills, not 450. It cost more than one rung when all edges were lost across a window's end.
 
-**Tests that changed.** The model world now converts a foreign grant's times as an edge does, and dates credit by the seller's clock. The bounds at each step
-hold for players without a gate only with `budget.reserve_worst_case`. By default, the same faults check the bill. A window of 5 minutes spends 0.95 of its cap, not 0.97, so its limit is 0.94. That
+**Tests that changed.** The model world now converts a foreign grant's times as an edge does, and dates credit by the seller's clock. The bound of the rate at each step
+holds only with `budget.reserve_worst_case`: by default, the floors of silent players exceeded it in some seeds. Without that setting, the same faults check the bill, and for modules the bound of the spend. A window of 5 minutes spends 0.95 of its cap, not 0.97, so its limit is 0.94. That
 under repeated kills is 0.9, not 0.95.

@@ -39,6 +39,7 @@ func TestRandomFaultsKeepTheBillWithinTheCapUnderDefaultSettings(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			newWorld(t, newRandomOptions(seed, nil, nil)).runRandomFaults(seed, 100)
 			newWorld(t, newRandomOptions(seed, allKinds, nil)).runRandomFaults(seed, 100)
 		})
 	}
@@ -46,8 +47,10 @@ func TestRandomFaultsKeepTheBillWithinTheCapUnderDefaultSettings(t *testing.T) {
 
 // runRandomFaults checks the bills of four budget windows and, if they cover all players, the bounds at each step.
 func (w *world) runRandomFaults(seed uint64, headroomFactor int) {
-	if len(w.kinds) == 0 || w.settings.Topology.Deployment.Budget.ReservesWorstCase {
+	if w.settings.Topology.Deployment.Budget.ReservesWorstCase {
 		w.checkBoundsAtEachStep()
+	} else if len(w.kinds) == 0 {
+		w.afterStep = (&boundChecker{world: w, newest: ledger.NewState(), checksOnlySpend: true}).check
 	}
 	w.redirectsPlayers = true
 	w.headroom = headroomFactor * w.headroom
@@ -160,6 +163,8 @@ type boundChecker struct {
 	// retryReserve is the cost of the failures that no edge has learned of, if the players keep no token bucket.
 	retryReserve money.Fractional
 	failedAt     clock.Millis
+	// checksOnlySpend omits the bound of the rate.
+	checksOnlySpend bool
 }
 
 func (w *world) checkBoundsAtEachStep() {
@@ -178,7 +183,7 @@ func (c *boundChecker) check() {
 	}
 	rate, backlog := c.sumDirectives()
 	maxRate, maxSpent := c.newest.ComputeBounds(c.now)
-	if rate > maxRate {
+	if rate > maxRate && !c.checksOnlySpend {
 		c.t.Fatalf("at %d ms the directives cost a rate of %d, and the liability is %d", c.now-origin, rate, maxRate)
 	}
 	if c.network == networkFailing && len(c.kinds) == 0 {
@@ -239,12 +244,8 @@ func (v *viewer) computeExposure(w *world) (money.Rate, money.Fractional) {
 }
 
 func newRandomWorld(t *testing.T, seed uint64, kinds []player.Kind, channels ...config.Channel) *world {
-	options := newRandomOptions(seed, kinds, channels)
-	if len(kinds) > 0 {
-		// The bounds include the manifests of paused players, and their largest segments, only with that setting.
-		options = reserveWorstCase(options)
-	}
-	return newWorld(t, options)
+	// Only that setting bounds the rate of silent players. By default, the meters measure it.
+	return newWorld(t, reserveWorstCase(newRandomOptions(seed, kinds, channels)))
 }
 
 func newRandomOptions(seed uint64, kinds []player.Kind, channels []config.Channel) worldOptions {
