@@ -5,18 +5,24 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 
 ## Budget
 
+- [Expiring credit](expiring-credit.md)
+- [Sessions that stop reporting](silent-sessions.md)
+- [Restores and rises of the costs under expiring credit](restore-with-credit.md)
+- [Pacing](pacing.md)
+- [Judging meter readings](meter-plausibility.md)
+- [Late logs as spend](cdn-logs.md)
+
+## The deleted budget design
+
+These describe the allowances, per-edge accounts and floor reservations that expiring credit has replaced, as do the files in `bugs/` that name those. Grants and token buckets remain.
+
 - [Budget escrow](budget-escrow.md)
 - [Token buckets and grants that outlive their edge](budget-grants.md)
 - [Gaps in the budget promise](budget-gaps.md)
 - [Money that dead edges strand](budget-stranded.md)
-- [Pacing](pacing.md)
 - [The money that a window leaves unspent](final-reserve.md)
-- [Judging meter readings](meter-plausibility.md)
 - [What the meter's fixes cost](meter-costs.md)
 - [Players without the module on a CDN without a gate](ungated.md)
-- [Late logs as spend](cdn-logs.md)
-- [Sessions that stop reporting](silent-sessions.md)
-- [Restores and rises of the costs under expiring credit](restore-with-credit.md)
 
 ## Control
 
@@ -51,7 +57,7 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [Placement of shards and aggregators](placement.md)
 - [The audit log](audit-log.md)
 - [Whose data is this?](store-identity.md)
-- [Restoring the ledger](restore.md)
+- [Restoring the ledger](restore.md); its money is that of the deleted budget design
 
 ## Edges and transport
 
