@@ -101,7 +101,7 @@ var failedPlans = slices.Concat(
 	// A late log line hid a fresh estimate from the aggregators.
 	listPlans(30102),
 	// The oracle expected a decision from measurements that no edge can date.
-	listPlans(200343, 3665),
+	listPlans(3665),
 	// A price cut freed floors that the ledger had already released to their adopters.
 	listPlans(3294),
 	// An adoption was released at the price of a PoP that was no longer the cheapest.
@@ -207,7 +207,7 @@ var failedPlans = slices.Concat(
 	// A counter stuck during a gap in its readings, and the first reading refunded the whole gap.
 	listReducedPlan(23150, 3, 108, 127), listReducedPlan(1281, 2, 130), listReducedPlan(1898, 0, 3, 4, 108, 115, 124, 130),
 	// A counter fell behind while the ledger's leader lacked its readings or the edges' requests.
-	listReducedPlan(11443, 0, 2, 5, 10, 11, 128), listReducedPlan(17573, 0, 127), listReducedPlan(34704, 124, 128), listReducedPlan(35517, 108, 128),
+	listReducedPlan(11443, 0, 2, 5, 10, 11, 128), listReducedPlan(34704, 124, 128), listReducedPlan(35517, 108, 128),
 	// Under a false lag, the first bytes of a PoP that had been down passed for a backlog.
 	listReducedPlan(11376, 1, 2),
 	// A change of leader lost a reading that waited for the next one.

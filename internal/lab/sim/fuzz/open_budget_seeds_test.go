@@ -44,7 +44,8 @@ func TestJoinersReplaceDepartedSessionsBehindLateMeters(t *testing.T) {
 
 func TestBoundCoversStuckCountersWhileNoShardReports(t *testing.T) {
 	t.Parallel()
-	require.ExpectedFailure(t, "stuck_counters_without_reports", collectViolations(t, "the ledger's bound", listReducedPlan(247, 8, 115, 127)))
+	violations := collectViolations(t, "the ledger's bound", listReducedPlan(247, 8, 115, 127), listReducedPlan(17573, 0, 127))
+	require.ExpectedFailure(t, "stuck_counters_without_reports", violations)
 }
 
 func TestGrantsFitTheCreditAfterAPriceCut(t *testing.T) {

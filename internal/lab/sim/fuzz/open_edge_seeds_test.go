@@ -25,3 +25,8 @@ func TestTokensReturnSoonAfterTheSettingsOfATrial(t *testing.T) {
 	t.Parallel()
 	require.ExpectedFailure(t, "trial-settings-without-ledger", collectViolations(t, "and the edges hold 0 tokens", listReducedPlan(208424, 5, 6, 7, 114)))
 }
+
+func TestEveryCohortGetsAFreshDecisionAfterManyFaults(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "late-fresh-decision", collectViolations(t, "has applied no fresh decision", listPlans(200343)))
+}

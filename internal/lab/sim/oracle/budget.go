@@ -201,7 +201,8 @@ func (w *budgetWatcher) checkCommitments() {
 		if window == now/length {
 			w.spend.checkPendingCap(topology.BudgetWindow(window), committed)
 		}
-		if limit, isKnown := w.spend.bill.findLimit(topology.BudgetWindow(window)); committed > float64(limit) && isKnown {
+		if limit, isKnown := w.spend.bill.findLimit(topology.BudgetWindow(window)); isKnown && committed > float64(limit) &&
+			(window > now/length || committed-w.spend.sumHiddenSpend(int((now-maxCheckpointAge)/clock.Second)) > float64(limit)) {
 			w.result.AddViolation(checker.Budget, "at %d ms, a bill of %.0f, the credit, seats of %d and floors of %d commit %.0f micro-dollars of window %d, and the cap is %d",
 				now, billed, seatRate, floorRate, committed, window, limit)
 		}

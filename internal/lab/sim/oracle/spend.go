@@ -136,12 +136,12 @@ func (w *spendWatcher) recordBound(sentAt clock.Millis, receipt *message.Receipt
 }
 
 // recordSpent adds the spend that steer status shows as a bound. Unlike a round's, it has no tokens that could hide an error of the
-// meter. It only estimates the spend of manifests.
+// meter. It only estimates the spend of manifests, and that since a change of the prices.
 func (w *spendWatcher) recordSpent(status *message.LedgerStatus) {
 	windows := w.topology.Windows
 	start := windows.StartOf(topology.BudgetWindow(status.Window)) - windows.Origin
 	until := min(clock.Millis(status.RoundAtMs)-windows.Origin, w.simulation.Cluster.Now()) - maxCheckpointAge
-	if until > start && w.simulation.Scenario.Conditions == nil {
+	if until > start && w.simulation.Scenario.Conditions == nil && !w.bill.hasChanges() {
 		w.bounds = append(w.bounds, spendBound{int(start/clock.Second) + 1, int(until / clock.Second), status.SpentMicros})
 	}
 }
@@ -220,7 +220,7 @@ func (w *spendWatcher) sumHiddenSpend(untilSecond int) (total float64) {
 		}
 		total += max(0, hidden)
 	}
-	return total
+	return total * w.bill.multiplyRises(0)
 }
 
 // checkCaps is the checker's test of each window, at the prices and caps that operators have set since the start.
