@@ -4,6 +4,7 @@ package promises
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -14,8 +15,9 @@ import (
 )
 
 const (
-	// Above minRestoreSpendRatio, a ledger that forgot a third of the cap would exceed it.
-	minRestoreSpendRatio = 0.8
+	minRestoreSpendRatio = 0.85
+	// Under lowestRestoreSpendRatio, more money is unspent than the known issue explains. checkAccounts detects forgotten spend.
+	lowestRestoreSpendRatio = 0.55
 	// minHalfTimeSpendRatio leaves room for a pause that pacing cannot foresee.
 	minHalfTimeSpendRatio = 0.85
 	// Under lowestHalfTimeSpendRatio, more money is unspent than the known issue half_time_unspent_money explains.
@@ -36,6 +38,13 @@ func TestGatedPlayersUnderFaults(t *testing.T) {
 	r := recordRun(t, workload{windowMs: shortWindowMs, paidKbps: capKbps, field: profile, run: runAllFaults})
 	runChecks(t, r, slices.Concat(fieldChecks, []string{"gates", "liveness"})...)
 	checkRecovery(t, r)
+	t.Run("TargetJoins", func(t *testing.T) {
+		var violation error
+		if joinCount, addedCount := countOutageJoins(r), *viewerCount/4*(phaseCount-earlyPhaseCount)/phaseCount; joinCount < addedCount {
+			violation = fmt.Errorf("%d of %d viewers joined without controllers and ledgers, although the cap pays for all", joinCount, addedCount)
+		}
+		require.ExpectedFailure(t, "few_seats_without_shards", violation)
+	})
 }
 
 // One provider has a gate. Another has none, a late meter, and a PoP with a declared headroom. A player without
@@ -54,7 +63,10 @@ func TestRestoreAndRollingRestartNearTheCap(t *testing.T) {
 	profile := &fieldProfile{PlayerKinds: allPlayerKinds, GatedProviders: allProviders}
 	r := recordRun(t, workload{windowMs: longWindowMs, paidKbps: pacedCapKbps, field: profile, run: runRestoreAndRestarts})
 	runChecks(t, r, slices.Concat(fieldChecks, []string{"gates", "restore"})...)
-	checkBillIsNearCap(t, r, minRestoreSpendRatio)
+	t.Run("TargetSpend", func(t *testing.T) {
+		checkBillIsNearCap(t, r, lowestRestoreSpendRatio)
+		require.ExpectedFailure(t, "restore_unspent_money", findUnderspend(t, r, minRestoreSpendRatio))
+	})
 }
 
 func runRestoreAndRestarts(ctx context.Context, r *run) {

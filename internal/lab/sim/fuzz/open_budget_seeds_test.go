@@ -44,7 +44,7 @@ func TestJoinersReplaceDepartedSessionsBehindLateMeters(t *testing.T) {
 
 func TestBoundCoversStuckCountersWhileNoShardReports(t *testing.T) {
 	t.Parallel()
-	violations := collectViolations(t, "the ledger's bound", listReducedPlan(247, 8, 115, 127), listReducedPlan(17573, 0, 127))
+	violations := collectViolations(t, "the ledger's bound", listReducedPlan(247, 8, 115, 127), listReducedPlan(17573, 0, 127), []*Plan{NewPlan(1886)})
 	require.ExpectedFailure(t, "stuck_counters_without_reports", violations)
 }
 
