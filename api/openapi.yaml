@@ -426,7 +426,7 @@ components:
         X-PREVIOUS:
           type: string
           description: >-
-            The pathway from which a module player was just moved, if that costs no more. If neither the new one nor an edge answers, the player may go on
+            The pathway from which a module player was just moved, if its floor pays for that, as for any standard PoP. If neither the new one nor an edge answers, the player may go on
             there at the grant's last step, until 15 s after its last download.
         X-MODE:
           type: string

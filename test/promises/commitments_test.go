@@ -71,7 +71,7 @@ func (w *world) computePermittedBits(p *fieldPlayer, pop int, nowMs, endMs int64
 }
 
 // checkCommitments requires that the bill so far and the commitment never exceed the cap together. Pacing keeps the bill
-// alone under the cap in most runs, so that would hide most faults of the allowances.
+// alone under the cap in most runs, so that would hide most faults of the escrow.
 func checkCommitments(r *record) (v verdict) {
 	bills := make([]float64, r.EndMs/r.WindowMs+2)
 	computeCost := newDownloadPricer(r)

@@ -65,7 +65,7 @@ func runEdgePartitions(ctx context.Context, r *run) {
 	sleepFor(ctx, 10_000)
 	r.resumeWithoutEdges(ctx)
 
-	// The edge loses all its sessions in a pause, and some return while it still has its old allowance.
+	// The edge loses all its sessions in a pause, and some return while it still has its old credit.
 	sleepUntil(2*partitionWindowMs - 45_000)
 	r.partitionEdge(1, r.listNames(config.RoleLedger), func() {
 		r.pauseNode(edgeNames[1], func() { sleepFor(ctx, 20_000) })

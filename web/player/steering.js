@@ -51,7 +51,7 @@ export class Steering {
   #mode;
   /** @type {string[]} The pathways whose gates admit the player without an edge. In shadow mode, all listed ones. */
   #fallbacks = [];
-  /** @type {{pathway: string, answeredAt: number} | undefined} The pathway before a move, until the new one answers. It costs no more. */
+  /** @type {{pathway: string, answeredAt: number} | undefined} The pathway before a move, until the new one answers. The floor pays for it. */
   #previous;
   /** An active player asks for an admission, which moves it off its failing PoP. It retries that PoP meanwhile. */
   #isRequestingFailover = false;
@@ -150,7 +150,7 @@ export class Steering {
 
   /**
    * Notes that a request is waiting or in flight, and reports whether it may use the pathway. A paused player may go
-   * on reloading its playlists, while its floor reservation or a gate pays for them.
+   * on reloading its playlists, while its floor or a gate pays for them.
    * @param {number} now
    * @param {boolean} needsMedia
    */

@@ -53,7 +53,7 @@ func (d *diagnosis) listPopNames(ids []uint32) (names []string) {
 
 func (d *diagnosis) checkMeters() {
 	names := d.listPopNames(d.getLiveStatus(topology.NodeID(d.cluster.Budget.Leader)).GetLedger().GetDoubtfulMeterPops())
-	d.addForAll(Warning, kindMeterDoubtful, "", "Byte counters fell, jumped or were stuck, and the edges' charges stood in for them", names)
+	d.addForAll(Warning, kindMeterDoubtful, "", "Byte counters fell, jumped, were stuck or disagreed with the players' reports", names)
 }
 
 // checkJoiners names the cause for which many joiners wait, or for which an edge admits none of its few.

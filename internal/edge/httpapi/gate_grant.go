@@ -124,8 +124,8 @@ func (s *Server) listGateKeys(t *topology.Topology, pop topology.PopID) []gate.K
 	return s.options.Secrets.ListGateKeys(t.Deployment.Pops[pop].Provider)
 }
 
-// buildPollGrant returns the grant for pop that follows poll. If the floor is reserved at a lower price than that of pop,
-// the grant admits no arrival, and its rates are lowered to what that reservation pays for.
+// buildPollGrant returns the grant for pop that follows poll. If the session's floor does not pay for pop,
+// the grant admits no arrival, and its rates are lowered to what the floor's price pays for.
 func buildPollGrant(t *topology.Topology, poll *polling.Poll, pop topology.PopID) gate.Grant {
 	grant := buildGateGrant(t, poll.RepliedAt, selectGateGrant(t, poll, pop))
 	isChargedForPop := poll.Source == polling.FromGate && poll.HasDirective

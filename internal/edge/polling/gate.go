@@ -23,7 +23,7 @@ func (h *Handler) UpdateState(state *playback.State) (isKnown bool) {
 }
 
 // ForkState gives state a tab of its own, and reports true, if the gate of pop has gone on serving the session while it
-// was renewed on another PoP. Each gate has a token bucket, so the session then needs a grant and a floor reservation for each.
+// was renewed on another PoP. Each gate has a token bucket, so the session then needs a grant and a seat for each.
 func (h *Handler) ForkState(now clock.Millis, state *playback.State, pop topology.PopID) bool {
 	state.ConvertTimes(h.core.GetClocks())
 	s := h.core.FindSession(state.GetKey())

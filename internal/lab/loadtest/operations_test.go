@@ -105,7 +105,7 @@ func TestOperationsUnderLoad(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			figures := playOperation(t, binary, test.faults, test.operate).Report
-			// Without steering, this incident stalls over 0.1% of viewer time; without allowances, ceilings fall to 365 kbit/s.
+			// Without steering, this incident stalls over 0.1% of viewer time; without credit, ceilings fall to 365 kbit/s.
 			if figures.StallRatio > 0.001 || figures.MeanBitrateKbps < 4000 {
 				t.Errorf("stall ratio is %v and mean bitrate %.0f kbit/s", figures.StallRatio, figures.MeanBitrateKbps)
 			}

@@ -68,7 +68,7 @@ func (c *Clocks) ConvertGrant(grant Grant) Grant {
 	if grant.Clock != c.Own {
 		grant.CeilingUntil = c.convertForeign(grant.CeilingUntil, grant.Clock)
 		grant.ReducedUntil = c.convertForeign(grant.ReducedUntil, grant.Clock)
-		// A floor reservation outlasts the proof of its clock, and the gates read this time as it is.
+		// A floor outlasts the proof of its clock, and the gates read this time as it is.
 		grant.IdleUntil = max(0, grant.IdleUntil-MaxProvenError)
 		grant.Clock = c.Own
 	}

@@ -9,6 +9,7 @@ import (
 )
 
 // failedPlans are the plans that have ever failed. journal/fault-simulation.md describes the bugs.
+// Allowances, floor reservations and their release belong to the budget design that those plans ran against.
 var failedPlans = slices.Concat(
 	// Edges got too little money after a restore without their disks, or after crashes.
 	listReducedPlan(12366, 109, 113, 115), listReducedPlan(37317, 113, 115), listReducedPlan(206464, 4, 111, 113), listReducedPlan(5920, 111, 113),

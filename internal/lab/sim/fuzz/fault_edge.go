@@ -32,7 +32,7 @@ func injectSlowIsolatedRestarts(r *run, g generator, targets []*cluster.Process)
 }
 
 // restartIsolatedEdge restarts an edge once per period while it reaches neither the ledger nor its peers, which adopt
-// the sessions that it has admitted on its prepaid reservations.
+// the sessions that it has admitted.
 func (r *run) restartIsolatedEdge(g generator, targets []*cluster.Process, period clock.Millis) (string, func()) {
 	c := r.cluster
 	s := &faultSequence{cluster: r.cluster}
@@ -46,7 +46,7 @@ func (r *run) restartIsolatedEdge(g generator, targets []*cluster.Process, perio
 		})
 	}
 	if g.drawChance(0.7) {
-		// An isolated peer that restarts has only its prepaid reservations for the sessions that it adopts.
+		// An isolated peer that restarts has lost its credit for the sessions that it adopts.
 		s.addStepForEach(0, cluster.Quantum, isolated, (*cluster.Process).Kill)
 	}
 	for delay := clock.Millis(0); c.Now()+delay < r.plan.HealedAt; delay += period {

@@ -21,7 +21,7 @@ import (
 	"kiwara.example/steer/internal/runtime/node"
 )
 
-// maxSecondTabCount bounds the floor reservations that second tabs leave behind.
+// maxSecondTabCount bounds the seats that second tabs leave behind.
 const maxSecondTabCount = 5
 
 func injectRandomEdges(r *run, g generator, _ []*cluster.Process) (string, func()) {

@@ -33,7 +33,7 @@ func (l *readingLog) dropSince(instant clock.Millis) {
 	l.delivered = slices.DeleteFunc(l.delivered, func(r deliveredReading) bool { return r.deliveredAt >= instant })
 }
 
-// dropNewest drops the last reading, which waits for the next one if the edges' charges do not explain it.
+// dropNewest drops the last reading, which waits for the next one if the edges' grants do not explain it.
 func (l *readingLog) dropNewest() {
 	newest, _ := l.findNeighbors(math.MaxInt32)
 	l.delivered = slices.DeleteFunc(l.delivered, func(r deliveredReading) bool { return r.second == newest })

@@ -109,7 +109,7 @@ func TestFallingAllowanceLowersStaleCeilingsOnlyAsFarAsNeeded(t *testing.T) {
 	}
 }
 
-// The allowance falls at a window's end although the ledger renews it, and stale ceilings cannot rise afterwards.
+// The slice falls at a window's end although the ledger renews it, and stale ceilings cannot rise afterwards.
 func TestStaleCeilingsOutlastTheEndOfABudgetWindow(t *testing.T) {
 	t.Parallel()
 	world := newScenario(140 * time.Second)

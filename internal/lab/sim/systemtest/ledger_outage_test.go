@@ -13,7 +13,7 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// The allowances are lowest at the end of the first window, and pay for more in the second, where no ceiling may rise.
+// The slices are lowest at the end of the first window, and pay for more in the second, where no ceiling may rise.
 func TestLedgerOutageAcrossWindowsKeepsTheBitrate(t *testing.T) {
 	t.Parallel()
 	world := loadScenario(t, "field/budget-partition", 500)

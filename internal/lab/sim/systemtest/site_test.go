@@ -76,7 +76,7 @@ func TestStandbyAdmitsViewersWhileASiteIsLost(t *testing.T) {
 	}
 }
 
-// The ledger cannot tell the two from an isolated site that goes on serving, so the dead edge's allowance is lost.
+// The ledger cannot tell the two from an isolated site that goes on serving, so the dead edge's credit is lost.
 func TestDeadEdgeBesideADeadPopIsNotPaidForTwice(t *testing.T) {
 	for name, event := range map[string]scenario.Event{
 		"small PoP first":   {At: 30 * time.Second, Pops: "alpha-r01-3"},
