@@ -161,8 +161,12 @@ func (l *leadership) computeUnspendable(model *spending.CostModel) money.Fractio
 	// A ceiling's lifetime counts from the checkpoint of the last round that must afford a whole one.
 	holdLength := checkpointDelay + minRenewalMargin + model.CeilingLength
 	viewerCount := max(1, l.getViewerCount())
-	rate := (creditRate + s.audienceRate + money.Rate(s.reported.SeatRate).Scale(seatFactor)).Scale(1 + min(maxFinalGrowth, max(0, l.measureGrowth())*holdLength.Seconds()/viewerCount))
-	if budget.until-l.meter.checkpoint > fixedReserveLength || l.outageReserve == 0 {
+	isReserveFixed := budget.until-l.meter.checkpoint <= fixedReserveLength && l.outageReserve != 0
+	if !isReserveFixed || money.Rate(s.reported.SeatRate) > l.reservedSeatRate {
+		l.reservedSeatRate = money.Rate(s.reported.SeatRate)
+	}
+	rate := (creditRate + s.audienceRate + l.reservedSeatRate.Scale(seatFactor)).Scale(1 + min(maxFinalGrowth, max(0, l.measureGrowth())*holdLength.Seconds()/viewerCount))
+	if !isReserveFixed {
 		maxReserve := budget.limit * outageReserveShare * money.Fractional(min(1, numeric.DivideOrZero(model.Topology.Windows.Length, 10*clock.Minute)))
 		l.outageReserve = min(max(0, rate-spendRate).FractionalCostOver(model.OutageLength), maxReserve)
 	}

@@ -48,6 +48,8 @@ type leadership struct {
 	peakAudienceRate money.Rate
 	// outageReserve is the money that the pacing withholds for an outage of the ledger.
 	outageReserve money.Fractional
+	// reservedSeatRate is the seats for which it withholds money.
+	reservedSeatRate money.Rate
 	// channelMicros sums the ChannelUsage messages since the last round.
 	channelMicros []int64
 	// summarizedRate is the audienceRate of the last round with a summary.
