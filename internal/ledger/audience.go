@@ -15,8 +15,8 @@ import (
 const (
 	// duplicateLength outlasts the time for which two edges or two shards count a session that has changed its own.
 	duplicateLength = 10 * clock.Second
-	// unexplainedFloorFactor is the floor rate that is kept for each unit of unexplained spend.
-	unexplainedFloorFactor = 1.5
+	// unexplainedFloorFactor is the floor rate that is kept for each unit of unexplained spend, which is a recent minimum.
+	unexplainedFloorFactor = 1.75
 	// pauseLength is the period of the peak of the manifests. It is held for one to two periods, which outlasts a half-time break.
 	pauseLength = 15 * clock.Minute
 	// meanLength averages out the sizes of the segments.
