@@ -151,8 +151,8 @@ func (m *meter) sumUsage() (total usage) {
 		currentRate += unseenRate
 	}
 	// Large segments cost more than the reported use. Credit has paid for that, so it counts only as far as unseen arrivals explain it.
-	// The tolerance is for noise, so it ends where the offset is twice as high.
-	toleratedRate := 2*recentRate.Scale(useTolerance) - offsetRate
+	// The tolerance is for noise, so it ends where the offset is four times as high.
+	toleratedRate := min(recentRate.Scale(useTolerance), 4*recentRate.Scale(useTolerance)-offsetRate)
 	total.passiveRate = max(0, min(offsetRate, modeledRate.Scale(m.model.PeakFactor+burstShare)))
 	total.unseenRate = max(total.passiveRate, offsetRate-max(toleratedRate, unusedRate))
 	// A difference that no segment size can cause counts at once.
