@@ -36,3 +36,34 @@ Two faults were found by running it:
 - **nginx passed a refused signature on.** `error_page 403 = @standby` also catches the 403 of `secure_link` and `auth_request`, so a playlist needed no signature. The origins now have their own location.
 
 With hung edges and `fail_timeout=3s`, nginx spent most of its time trying them, and DASH players got a new segment only every 6 s. It is now 10 s, which costs nothing, since the standby follows any edge that answers.
+
+## Money
+
+The figures are from a match of 20 minutes with 2,500 viewers, half of them passive, an outage and a brownout, on one to three seeds. `static` has about 3,700 ppm and a QoE of 2.04.
+
+| Ceilings follow | Result |
+|---|---|
+| The pacer's price, with whole manifests | The ledger reserves the peak of the groups' spend until the window's end, and the pacer fills the cap. 40% of the joiners waited. Without telemetry there is no price at all. |
+| The same, with short manifests | 1,940 ppm, QoE 2.07 |
+| A multiple of `viewer_rate` | The held peak kept that rate low for minutes after a cut: QoE 1.74. Without the peak, QoE 2.08, but under half the cap 13 to 31% of the joiners waited, in part because the scenario starts with most of its audience. |
+| **The ceiling at which the predicted mean spend is 0.92 of `viewer_rate`** | With an audience that grows from a fifth: 1,100 to 1,300 ppm and QoE 2.05, and under half the cap 320 to 460 ppm and 1.55 to 1.60, against 1,490 and 1.52. Under 1% wait. |
+
+An audience of passive players that appears at once is counted at its tops until the late meter shows the cut. Under half the cap, joiners then waited during the first 90 s.
+
+## Capacity
+
+The goal was a tenth of the stalls of `static` at its QoE. It was missed: the match has a fifth, and 30 generated events 0.36 of them, at a QoE that is 0.03 lower. Four of the 30 reach a tenth.
+All that was tried lies on one curve, where fewer stalls cost QoE:
+
+| Change from a capacity ratio of 0.5, with 1,110 ppm and QoE 2.08 | Stalls, ppm | QoE |
+|---|---|---|
+| Ratio 0.4 | 670 | 2.02 |
+| Raises every 8 s in place of 4 | 900 | 2.06 |
+| `other_stall_cost` 4 | 920 | 2.06 |
+| `capacity_prior` 0.6, for the unseen passive load | 850 | 2.06 |
+| The planner counts group members as uncontrollable | 1,460 | 2.09 |
+
+Two more changes were measured against their own baselines. A cut by 30% at the first queueing delay gave a third fewer stalls for 0.07 of QoE. Paths that are valued by the group's actual ceiling gained nothing.
+
+The planner sees a silent loss of capacity after 6 s, and by then players are behind the live edge, where URLs are already listed. In the three generated events that were inspected, thousands of ppm are spread over the whole run, with
+buffers of 3 s or very uneven segments. Not tried: listing an oversized segment at a lower rung, which needs its size at the edge, and groups by ISP.
