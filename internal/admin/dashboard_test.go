@@ -109,7 +109,7 @@ func TestDashboard(t *testing.T) {
 	p.run(chromedp.Click(chromedp.CSS("#detail .close")))
 
 	const markup = `<img src=x onerror=alert(1)>`
-	o.deployment.Providers = append(o.deployment.Providers, config.Provider{Name: "<b>" + markup, PricePerGB: 0.01})
+	o.deployment.Providers = append(o.deployment.Providers, config.Provider{Name: "<b>" + markup, PricePerGB: o.deployment.Providers[0].PricePerGB})
 	o.deployment.Pops = append(o.deployment.Pops, config.Pop{Name: markup, Provider: "<b>" + markup, Region: "r01"})
 	agent := o.findNode("pop-agent-1")
 	agent.Pops = append(agent.Pops, markup)
