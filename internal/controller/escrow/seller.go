@@ -161,7 +161,8 @@ func (s *Seller) BuildRecord(now clock.Millis) *message.Escrow {
 	// An edge with earlier settings would sell at the costs from before a rise.
 	eligible := slices.DeleteFunc(s.pending.listReplies(), func(r *reply) bool { return r.buyer.request.SettingsVersion < slice.GetSettingsVersion() })
 	schedule := spending.DecodeSchedule(slice.GetSchedule())
-	s.pending.sellCredit(schedule, eligible)
+	// An edge cannot use the credit for a part of a second.
+	s.pending.sellCredit(schedule.FloorToSeconds(), eligible)
 	if now < clock.Millis(slice.GetValidUntilMs()) {
 		s.sellSeats(now, money.Rate(slice.SeatLimit), eligible)
 	}

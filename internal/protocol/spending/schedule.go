@@ -170,6 +170,25 @@ func (s Schedule) Coarsen(now clock.Millis) (coarse Schedule) {
 	return coarse.AppendStep(Forever, s.FinalRate())
 }
 
+// FloorToSeconds returns the highest lower bound of s that changes only at whole seconds.
+func (s Schedule) FloorToSeconds() (floored Schedule) {
+	var until clock.Millis
+	for _, step := range s[:len(s)-1] {
+		if step.End <= until {
+			continue
+		}
+		from := step.End - step.End%clock.Second
+		if from > until {
+			floored, until = floored.AppendStep(from, step.Rate), from
+		}
+		if from < step.End {
+			lowest, _ := s.FindRange(from, from+clock.Second)
+			floored, until = floored.AppendStep(from+clock.Second, lowest), from+clock.Second
+		}
+	}
+	return floored.AppendStep(Forever, s.FinalRate())
+}
+
 // Encode returns s as a message.
 func (s Schedule) Encode() *message.Schedule {
 	encoded := &message.Schedule{Rates: make([]int64, len(s)), EndDeltasMs: make([]int64, len(s)-1)}

@@ -58,3 +58,11 @@ func TestMalformedScheduleGrantsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestFloorToSecondsKeepsTheLowestRateOfEachSecond(t *testing.T) {
+	schedule := spending.Schedule{{End: 1300, Rate: 5}, {End: 1600, Rate: 2}, {End: 3000, Rate: 7}, {End: 5500, Rate: 3}, {End: spending.Forever, Rate: 4}}
+	expected := spending.Schedule{{End: 1000, Rate: 5}, {End: 2000, Rate: 2}, {End: 3000, Rate: 7}, {End: 6000, Rate: 3}, {End: spending.Forever, Rate: 4}}
+	if actual := schedule.FloorToSeconds(); !slices.Equal(actual, expected) {
+		t.Errorf("the schedule is %v, expected %v", actual, expected)
+	}
+}

@@ -54,21 +54,15 @@ func runCheckingPathways(t *testing.T, s *scenario.Scenario) *report.Report {
 	return system.requirePromises()
 }
 
-func TestOneUngatedProviderDoesNotShortenTheManifestsOfPassivePlayers(t *testing.T) {
+func TestOneUngatedProviderCostsStockPlayersLittleBitrate(t *testing.T) {
 	t.Parallel()
 	result := runCheckingPathways(t, newUngatedScenario(scenario.IntegrationManaged, scenario.IntegrationManaged, scenario.IntegrationBasic))
 	moduleKbps := result.Players["module"].MeanBitrateKbps
-	// A standard player's manifest lists the provider without a gate, so its peak is reserved.
-	for kind, minShare := range map[string]float64{"standard": 0.5, "passive": 0.7} {
-		if kbps := result.Players[kind].MeanBitrateKbps; kbps < minShare*moduleKbps {
-			t.Errorf("%s players have %.0f kbit/s, expected at least %v of the modules' %.0f", kind, kbps, minShare, moduleKbps)
+	for _, kind := range []string{"standard", "passive"} {
+		if kbps := result.Players[kind].MeanBitrateKbps; kbps < 0.7*moduleKbps {
+			t.Errorf("%s players have %.0f kbit/s, expected at least 0.7 of the modules' %.0f", kind, kbps, moduleKbps)
 		}
 	}
-	var violation error
-	if kbps := result.Players["standard"].MeanBitrateKbps; kbps < 0.7*moduleKbps {
-		violation = fmt.Errorf("standard players have %.0f kbit/s, expected at least 0.7 of the modules' %.0f", kbps, moduleKbps)
-	}
-	require.ExpectedFailure(t, "ungated_fallback_bitrate", violation)
 }
 
 func TestViewersLeaveTheOnlyGatedProviderWhenItFails(t *testing.T) {
