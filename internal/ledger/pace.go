@@ -161,7 +161,7 @@ func (l *leadership) computeUnspendable(model *spending.CostModel) money.Fractio
 	// A ceiling's lifetime counts from the checkpoint of the last round that must afford a whole one.
 	holdLength := checkpointDelay + minRenewalMargin + model.CeilingLength
 	viewerCount := max(1, l.getViewerCount())
-	isReserveFixed := budget.until-l.meter.checkpoint <= fixedReserveLength && l.outageReserve != 0
+	isReserveFixed := budget.until-l.meter.checkpoint <= min(fixedReserveLength, model.Topology.Windows.Length/finalPartDivisor) && l.outageReserve != 0
 	if !isReserveFixed || money.Rate(s.reported.SeatRate) > l.reservedSeatRate {
 		l.reservedSeatRate = money.Rate(s.reported.SeatRate)
 	}
