@@ -75,8 +75,11 @@ class Machine:
         return next(second for second, count in counts.items() if counts[options.incident] - count >= 0.9 * move_count), move_count
 
     def find_reconnect_time(self, options):
-        """Returns when 99% of the players that lost a connection after the cut had a reply again, and their number."""
-        counts = Counter({second + 1: self.sum_histogram("outages", second, second + 1).total() for second in range(options.cut, max(self.records) + 1)})
+        """Returns when 99% of the players that were using a connection at the cut, and lost it, had a reply again, and their number."""
+        counts = Counter()
+        for second in range(options.cut, max(self.records) + 1):
+            outages = self.sum_histogram("outages", second, second + 1)
+            counts[second + 1] = sum(count for milliseconds, count in outages.items() if second - milliseconds / 1000 <= options.cut + 1)
         counts[math.inf] = sum(record["connections"]["disconnected_count"] for record in self.records[max(self.records)])
         return find_quantile(counts, 0.99), counts.total()
 

@@ -24,13 +24,14 @@ var buffers = sync.Pool{New: func() any { return &messageBuffer{} }}
 // Dialer opens connections.
 type Dialer struct {
 	// TLS is nil for plain HTTP.
-	TLS            *tls.Config
-	usesRecordConn bool
+	TLS *tls.Config
+	// slot is set by NewCheapDialer.
+	slot *HandshakeSlot
 }
 
 // NewCheapDialer returns a dialer for one server that halves the client's work of a handshake. It verifies each certificate
 // against roots only once, and prepares no post-quantum key, which an edge would not select.
-func NewCheapDialer(roots *x509.CertPool, serverName string) Dialer {
+func NewCheapDialer(roots *x509.CertPool, serverName string, slot *HandshakeSlot) Dialer {
 	var verified atomic.Pointer[x509.Certificate]
 	verify := func(state tls.ConnectionState) error {
 		certificate := state.PeerCertificates[0]
@@ -44,8 +45,8 @@ func NewCheapDialer(roots *x509.CertPool, serverName string) Dialer {
 		return err
 	}
 	return Dialer{
-		TLS:            &tls.Config{ServerName: serverName, InsecureSkipVerify: true, VerifyConnection: verify, CurvePreferences: []tls.CurveID{tls.X25519}},
-		usesRecordConn: true,
+		TLS:  &tls.Config{ServerName: serverName, InsecureSkipVerify: true, VerifyConnection: verify, CurvePreferences: []tls.CurveID{tls.X25519}},
+		slot: slot,
 	}
 }
 
@@ -79,7 +80,7 @@ func (d Dialer) Dial(ctx context.Context, address string, deadline time.Time) (*
 	hostName, _, _ := net.SplitHostPort(address)
 	configuration.ServerName = cmp.Or(configuration.ServerName, hostName)
 	_ = connection.SetDeadline(deadline)
-	if err := c.runHandshake(configuration, d.usesRecordConn); err != nil {
+	if err := c.runHandshake(configuration, d.slot); err != nil {
 		_ = connection.Close()
 		return nil, err
 	}

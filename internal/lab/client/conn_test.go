@@ -59,7 +59,7 @@ func newConnectionPair(t *testing.T, tlsVersion uint16) *connectionPair {
 	dialErrors := make(chan error)
 	go func() {
 		var err error
-		p.client, err = NewCheapDialer(roots, "127.0.0.1").Dial(t.Context(), listener.Addr().String(), deadline)
+		p.client, err = NewCheapDialer(roots, "127.0.0.1", &HandshakeSlot{}).Dial(t.Context(), listener.Addr().String(), deadline)
 		dialErrors <- err
 	}()
 	accepted, err := listener.Accept()

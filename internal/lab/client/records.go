@@ -130,11 +130,21 @@ type handshakeConn struct {
 	unread []byte
 	// remainingLength is the part of the current record that crypto/tls has not read.
 	remainingLength int
+	// slot is held except during a read. It may be nil.
+	slot *HandshakeSlot
+}
+
+func (h *handshakeConn) readTransport(buffer []byte) (int, error) {
+	if h.slot != nil {
+		h.slot.release()
+		defer h.slot.acquire()
+	}
+	return h.Conn.Read(buffer)
 }
 
 func (h *handshakeConn) Read(buffer []byte) (int, error) {
 	for len(h.unread) == 0 || h.remainingLength == 0 && len(h.unread) < recordHeaderSize {
-		length, err := h.Conn.Read(buffer)
+		length, err := h.readTransport(buffer)
 		if length == 0 {
 			return 0, err
 		}
@@ -158,15 +168,19 @@ func (l keyLog) Write(line []byte) (_ int, err error) {
 	return len(line), err
 }
 
-// runHandshake makes c encrypt. With usesRecordConn, it drops the tls.Conn if the server has selected recordCipher's suite.
-func (c *Conn) runHandshake(configuration *tls.Config, usesRecordConn bool) error {
+// runHandshake makes c encrypt. With the slot of a cheap dialer, it drops the tls.Conn if the server has selected recordCipher's suite.
+func (c *Conn) runHandshake(configuration *tls.Config, slot *HandshakeSlot) error {
 	secrets := keyLog{}
 	configuration.KeyLogWriter = secrets
-	handshake := &handshakeConn{Conn: &c.transport}
+	handshake := &handshakeConn{Conn: &c.transport, slot: slot}
+	if slot != nil {
+		slot.acquire()
+		defer slot.release()
+	}
 	secure := tls.Client(handshake, configuration)
 	err := secure.Handshake()
-	c.Conn = secure
-	if err == nil && usesRecordConn && secure.ConnectionState().CipherSuite == tls.TLS_AES_128_GCM_SHA256 {
+	c.Conn, handshake.slot = secure, nil
+	if err == nil && slot != nil && secure.ConnectionState().CipherSuite == tls.TLS_AES_128_GCM_SHA256 {
 		c.records = recordConn{
 			transport: &c.transport, ciphertext: cloneRemainder(handshake.unread),
 			input: newRecordCipher(secrets["SERVER_TRAFFIC_SECRET_0"]), output: newRecordCipher(secrets["CLIENT_TRAFFIC_SECRET_0"]),

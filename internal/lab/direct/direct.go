@@ -70,6 +70,7 @@ type Client struct {
 	backend, gates, logShipper  *http.Client
 	tokens, reloads, gateStates *playback.Signer
 	gateKeys                    gateKeys
+	handshakeSlot               client.HandshakeSlot
 
 	edges     map[topology.NodeID]*edgeTarget
 	viewers   map[uint64]*viewer
@@ -123,7 +124,7 @@ func (c *Client) findEdge(name topology.NodeID) *edgeTarget {
 	if c.AlwaysTLS || !pki.IsPlaintext(address) {
 		target.baseURL = "https://" + address
 		hostName, _, _ := net.SplitHostPort(address)
-		target.dialer = client.NewCheapDialer(c.roots, hostName)
+		target.dialer = client.NewCheapDialer(c.roots, hostName, &c.handshakeSlot)
 	}
 	c.edges[name] = target
 	return target

@@ -74,8 +74,9 @@ type Progress struct {
 	OpenCount int `json:"open_count"`
 	// DisconnectedCount is the number of players that have lost a connection, and have had no reply since.
 	DisconnectedCount int `json:"disconnected_count"`
-	// SendLagMs is the longest delay of a message inside the generator.
-	SendLagMs int64 `json:"send_lag_ms"`
+	// SendLagMs and HandshakeLagMs are the longest delays of a message, and of a handshake's step, inside the generator.
+	SendLagMs      int64 `json:"send_lag_ms"`
+	HandshakeLagMs int64 `json:"handshake_lag_ms"`
 }
 
 // TakeProgress ends the present interval.
@@ -83,6 +84,7 @@ func (c *Client) TakeProgress() Progress {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	taken := c.progress
+	taken.HandshakeLagMs = c.handshakeSlot.TakeMaxWaitMs()
 	c.total.Merge(taken.Statistics)
 	c.progress = Progress{OpenCount: taken.OpenCount, DisconnectedCount: taken.DisconnectedCount}
 	return taken

@@ -105,7 +105,7 @@ func (p *playerProcess) run(ctx context.Context) {
 // reportSecond also logs the state at the end of second, from which a run's phases can be timed for each process.
 func (p *playerProcess) reportSecond(second int, stepLag clock.Millis) {
 	progress := p.edges.takeProgress()
-	status := Status{Second: second, Playback: p.result.Tally.SumPlayback(second), LagMs: max(int64(stepLag), progress.SendLagMs)}
+	status := Status{Second: second, Playback: p.result.Tally.SumPlayback(second), LagMs: max(int64(stepLag), progress.SendLagMs, progress.HandshakeLagMs)}
 	p.result.MaxLagMs = max(p.result.MaxLagMs, status.LagMs)
 	p.OnStatus(status)
 	viewersByPop := map[string]int64{}

@@ -64,7 +64,7 @@ type Status struct {
 	Playback report.Playback `json:"playback"`
 	// WindowBill is set by a PoP process: its bill since the start of the current budget window.
 	WindowBill money.Micros `json:"window_bill"`
-	// LagMs is the longest delay of the start of a step, or of a direct player's message.
+	// LagMs is the longest delay of the start of a step, or of a direct player's message or handshake.
 	LagMs int64 `json:"lag_ms"`
 }
 
