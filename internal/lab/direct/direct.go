@@ -71,6 +71,7 @@ type Client struct {
 	tokens, reloads, gateStates *playback.Signer
 	gateKeys                    gateKeys
 	handshakeSlot               client.HandshakeSlot
+	dialSlots                   chan struct{}
 
 	edges     map[topology.NodeID]*edgeTarget
 	viewers   map[uint64]*viewer
@@ -109,7 +110,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		tokens: playback.NewSigner(playback.Token, getKeys), reloads: playback.NewSigner(playback.Reload, getKeys),
 		gateStates: playback.NewSigner(playback.GateState, getKeys), gateKeys: providerKeys,
 		edges: map[topology.NodeID]*edgeTarget{}, viewers: map[uint64]*viewer{},
-		eventLoop: eventLoop{poller: pollerDescriptor, startedAt: time.Now()},
+		dialSlots: make(chan struct{}, maxDialCount), eventLoop: eventLoop{poller: pollerDescriptor, startedAt: time.Now()},
 	}
 	go c.runLoop()
 	return c, errors.Join(keysErr, tlsErr, backendErr, gatesErr, logErr, providerErr, pollerErr)
