@@ -19,6 +19,8 @@ TICKS_PER_SECOND = 100
 # The viewers of time 0 begin to connect at this scenario time.
 CONNECT_SECOND = -22
 STEADY_SECOND_COUNT = 60
+# A player notices the loss of its edge within this time.
+DETECTION_SECOND_COUNT = 12
 
 
 def read_records(path):
@@ -28,7 +30,8 @@ def read_records(path):
 def find_quantile(counts, share):
     """Returns the least key of counts that share of the counts do not exceed."""
     keys = sorted(counts)
-    return next((key for key, total in zip(keys, accumulate(counts[key] for key in keys)) if total >= share * counts.total()), None)
+    threshold = share * counts.total()
+    return next((key for key, total in zip(keys, accumulate(counts[key] for key in keys)) if total >= threshold), None)
 
 
 class Machine:
@@ -80,7 +83,9 @@ class Machine:
         for second in range(options.cut, max(self.records) + 1):
             outages = self.sum_histogram("outages", second, second + 1)
             counts[second + 1] = sum(count for milliseconds, count in outages.items() if second - milliseconds / 1000 <= options.cut + 1)
-        counts[math.inf] = sum(record["connections"]["disconnected_count"] for record in self.records[max(self.records)])
+        # At most so many never had a reply again.
+        later_seconds = range(options.cut + DETECTION_SECOND_COUNT, max(self.records) + 1)
+        counts[math.inf] = min(sum(record["connections"]["disconnected_count"] for record in self.records[second]) for second in later_seconds)
         return find_quantile(counts, 0.99), counts.total()
 
 
@@ -116,7 +121,9 @@ def print_interval(machines, first, last):
     print_table([{f"{first} to {last} s": name, "machines": len(group)} | compute_shares(group, first, last) for name, group in groups.items()])
     rows = []
     for name in HISTOGRAMS:
-        counts = sum((machine.sum_histogram(name, first, last) for machine in machines), Counter())
+        counts = Counter()
+        for machine in machines:
+            counts.update(machine.sum_histogram(name, first, last))
         rows.append({"ms": name, "count": counts.total()} | {label: find_quantile(counts, share) for label, share in (("p50", 0.5), ("p90", 0.9), ("p99", 0.99), ("max", 1))})
     print_table(rows)
 
