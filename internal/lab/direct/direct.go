@@ -71,7 +71,6 @@ type Client struct {
 	tokens, reloads, gateStates *playback.Signer
 	gateKeys                    gateKeys
 	handshakeSlot               client.HandshakeSlot
-	dialSlots                   chan struct{}
 
 	edges     map[topology.NodeID]*edgeTarget
 	viewers   map[uint64]*viewer
@@ -110,7 +109,7 @@ func New(ctx context.Context, options Options) (*Client, error) {
 		tokens: playback.NewSigner(playback.Token, getKeys), reloads: playback.NewSigner(playback.Reload, getKeys),
 		gateStates: playback.NewSigner(playback.GateState, getKeys), gateKeys: providerKeys,
 		edges: map[topology.NodeID]*edgeTarget{}, viewers: map[uint64]*viewer{},
-		dialSlots: make(chan struct{}, maxDialCount), eventLoop: eventLoop{poller: pollerDescriptor, startedAt: time.Now()},
+		eventLoop: eventLoop{poller: pollerDescriptor, startedAt: time.Now()},
 	}
 	go c.runLoop()
 	return c, errors.Join(keysErr, tlsErr, backendErr, gatesErr, logErr, providerErr, pollerErr)

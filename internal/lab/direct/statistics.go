@@ -84,7 +84,7 @@ func (c *Client) TakeProgress() Progress {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	taken := c.progress
-	taken.HandshakeLagMs = max(taken.HandshakeLagMs, c.handshakeSlot.TakeMaxWaitMs())
+	taken.HandshakeLagMs = c.handshakeSlot.TakeMaxWaitMs()
 	c.total.Merge(taken.Statistics)
 	c.progress = Progress{OpenCount: taken.OpenCount, DisconnectedCount: taken.DisconnectedCount}
 	return taken

@@ -9,17 +9,8 @@ import (
 	"kiwara.example/steer/internal/protocol/player"
 )
 
-const (
-	// pauseGap is the time without a message from which a player counts as paused.
-	pauseGap = 8 * time.Second
-	// maxDialCount bounds the connections that a generator opens at once. Its players share one machine's link, on which
-	// their retries could otherwise keep all handshakes from ending in time.
-	maxDialCount = 192
-	// maxDialWait leaves a handshake most of requestTimeout. The wait counts as lag, so one that times out fails the run.
-	maxDialWait = 1100 * time.Millisecond
-)
-
-var errNoDialSlot = errors.New("the load generator is opening too many connections")
+// pauseGap is the time without a message from which a player counts as paused.
+const pauseGap = 8 * time.Second
 
 // viewer is the network state of one player. Its methods are called with Client.mutex held.
 type viewer struct {
@@ -99,7 +90,10 @@ func (v *viewer) dial(l *link, socketQuery string, deadline time.Time, finish fu
 	l.isBusy = true
 	c := v.client
 	go func() {
-		connection, err := c.openConnection(l.edge, socketQuery, deadline)
+		connection, err := l.edge.dialer.Dial(c.ctx, l.edge.address, deadline)
+		if err == nil && socketQuery != "" {
+			err = connection.OpenSocket(socketQuery, deadline)
+		}
 		var descriptor int
 		if err == nil {
 			descriptor, err = connection.StopBlocking()
@@ -121,26 +115,6 @@ func (v *viewer) dial(l *link, socketQuery string, deadline time.Time, finish fu
 			finish(err)
 		}
 	}()
-}
-
-// openConnection may return a connection with an error.
-func (c *Client) openConnection(target *edgeTarget, socketQuery string, deadline time.Time) (connection *client.Conn, err error) {
-	startedAt := time.Now()
-	select {
-	case c.dialSlots <- struct{}{}:
-		defer func() { <-c.dialSlots }()
-	case <-time.After(maxDialWait):
-		err = errNoDialSlot
-	}
-	waitMs := time.Since(startedAt).Milliseconds()
-	c.runLocked(func() { c.progress.HandshakeLagMs = max(c.progress.HandshakeLagMs, waitMs) })
-	if err == nil {
-		connection, err = target.dialer.Dial(c.ctx, target.address, deadline)
-	}
-	if err == nil && socketQuery != "" {
-		err = connection.OpenSocket(socketQuery, deadline)
-	}
-	return connection, err
 }
 
 // readReplies handles all that the connection of l has received.
