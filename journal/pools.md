@@ -29,6 +29,7 @@ No check of a promise found a violation. The target was 0.98 to 1.02 of the earl
 | The gates call every member | loose | 0.83 to 1.00 | 0 of 134 |
 | A gate ignores the cuts of an edge that the player has left | loose | 0.983 to 1.017 | 0 of 153 |
 | The same | binds | 0.977 to 1.066 | 0 of 157 |
+| The same, with allowances in place of credit, on busy cores | loose | 0.971 to 1.009 | 0 of 140 |
 
 The dip to 0.83 looked like new edges without credit. But the modules' ceilings held, and only what the gates served fell: the former edge took the missing polls for an outage, and its cut was the newer grant.
 Dating such a cut by the last report would also order it, but the time of issue has other uses in the gate and the oracle.
