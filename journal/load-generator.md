@@ -38,3 +38,15 @@ The kernel is now 35% of the profile, and the players' model 8%. The next larges
 ## What it costs
 
 A reply waits up to a tick before it is read, and a burst of pushes is read by one thread. On a quiet machine the median reply rose from 6 to 12 ms, and p99 from 12 to 15. Latencies are upper bounds.
+
+## A storm of handshakes on one thread
+
+On [many machines](time-table.md#all-runs), the loop first yielded after each batch, and then waited behind all runnable handshakes. Its late messages made more players change edges, and it fell 92 s behind.
+Sleeping instead was not enough, because the runtime also preempts it. Now only one handshake is runnable at a time. With two processes on one core and a third of the edges paused, one run each:
+
+| Handshakes | Lag of steps and messages | Replies, p99 | Failures | Median reconnection |
+|---|---|---|---|---|
+| All runnable | 3,830 ms | 426 ms | 13,600 | 10.8 s |
+| One at a time | 85 ms | 26 ms | 18,400 | 12.1 s |
+
+That moves the delay to the handshakes, so their wait counts as lag too. With a core for each process it reached 0.7 s at 16,000 viewers, which is why a run that loses a site needs twice the processes.

@@ -3,4 +3,73 @@
 ## The question
 
 Do 4 million direct viewers survive the loss of a site during the herd incident, and which phase is furthest from its limit? One machine of 32 cores holds about 100,000.
-It cannot show the fan-in of 380 edges at one ledger, or 1.2 million reconnections at once. A rehearsal at 400,000 finds the smallest cluster that can.
+It cannot show the fan-in of 380 edges at one ledger, or 1.2 million reconnections at once. Rehearsals at 400,000 found the smallest cluster that can.
+
+## The run
+
+`scenarios/machines/direct-herd.yaml`: 4 million viewers, 8,000 cohorts and 140 PoPs for 300 s. The largest PoP lost 85% of its capacity at 120 s, and one site of three was cut off from 150 s on.
+255 virtual machines had 1,474 AMD EPYC cores: 129 ran 381 edges, 24 the other roles, 100 ran 500 player processes, and 2 the PoPs. Their traffic goes through tunnels on their own cores, and their speeds differ by a factor of 2.
+The build was a merge of e0070d03 and 33193b13 with the budget by expiring credit, at 842e9c13.
+
+**The run failed**, because the generator lagged by 6.4 s. The checker found no violation, no reply was invalid, and no node crashed, but so late a generator does not show that the promises hold.
+The ledger's leader was not in the lost site, so its failover was not tested. The collapse of the [earlier run](connections.md#four-million) did not recur.
+
+| Goal | 400,000, last rehearsal | 4 million |
+|---|---|---|
+| Generator's lag under 1 s | 0.8 s | **6.4 s** |
+| 99% reconnect within 15 s | 14.6 s from the last reply | **26 s** from the cut; 90% within 15 s |
+| Bitrate within 5% of the simulation's | 99.1%; worst 6 s after the cut 94.9% | 96.7%; worst 6 s 90.2% |
+| At most twice its 172 ppm of stalls | 245 | **2,058** |
+| Refused joins; the simulation has none | 0.8% | 3.1% |
+| Decision latency: p99, max | 1.3, 3.3 s | 1.3, 3.5 s |
+
+The simulation has 400,000 viewers, no loss of a site, and a slightly earlier budget (1aeb5a6c).
+
+## The table
+
+From the launch to the merged result, the phases took 377 s. The least is 345 s: a start delay of 30, the scenario's 300, 6 to stop and 9 to merge. A live event cannot end early, so its limit is in cores.
+
+The shares are of all cores of the reachable machines, from a phase's start to its 90% mark, by `/proc` once a second. *Computing* is steer's user time. *Sending* is its kernel time plus
+all time outside steer. In a profile of one edge's machine, the latter was the tunnel and the network driver, and about half of the former was the scheduler. *Host* is the wait for a physical core.
+
+| Phase | Limit, and how it is counted | 50%, 90%, last machine | Requests: p50, p99 | Computing, sending, disk, host, idle % | Idle because | Why the last were last |
+|---|---|---|---|---|---|---|
+| Start, until the nodes have settings (153 machines) | 0.6 s: not counted, but the fastest start of any run | 3.5, 3.6, 3.8 s | | 5, 7, 0.1, 8, 80 | All wait for the ledger's first election, at 3.0 s | Slower machines: the last four waited 46 to 65% for their host |
+| Connect 3.6 million players (100) | 1.0 s: 218 µs a handshake on 774 cores | 20, 20, 21 s | Not recorded | 17, 22, 0, 15, 47 | The generator paces them over 20 s | A slower machine: 46% for its host |
+| Steady play, 60 to 120 s | 36 cores of edges: the kernel's 9 µs for a module's second, and 13 for a standard player's | No end. The edges took 145 cores, their tunnels 178, and the other roles 10 | Reply 19, 1,778 ms; push 63, 2,786; join or CDN call 16, 716 | 12, 29, 0, 11, 48 | No message is due | On the 70 machines that were not yet congested, replies took 18, 405 ms |
+| Move 254,000 viewers, until 90% of a machine's have left the PoP (100) | 2.5 s: a report interval, a round trip and a switch. The edges need 0.1 s, at 40 µs a move | 5, 6, 7 s | Reply 20, 956 ms; push 44, 892 | 13, 30, 0, 12, 46 | Waiting for reports of slow downloads: 1% had left after 2 s, and 29% after 3 s | A fault: the last three were congested, and lagged over 1 s |
+| Reconnect 1.2 million, until 99% of a machine's have a reply (100) | 9 s: 8 s of the players' timeouts, and 0.9 s for 2 million handshakes on 516 cores | 19, 29 s, never: 94 had finished after 40 s | Reply 30, 5,330 ms; push 255, 4,767; outage 9.7, 34 s | 20, 33, 0, 10, 37 | Waiting for timeouts: the number that had noticed the loss peaked after 9 s | A fault: all six were congested before the cut |
+| Stop (255) | 6 s: replicas outlive the edges by that much | 6.0, 6.0, 7.4 s | | 3, 19, 0, 7, 70, in the first 4 s | That delay | Not examined |
+| Merge, on one machine | 9.4 s: its 75 core-seconds on 8 cores | 23 s, of which 4 to fetch and unpack 1.8 GB | | 32 user, 8 kernel; the rest was not sampled | | |
+
+The costs of a handshake, a move and the kernel are from earlier profiles, on a machine without tunnels. Latencies include up to 5 ms in the generator, and leave out requests that failed.
+No role's disks were busy for over 6% of the time. The busiest ledger, controller, aggregator and pop-agent took 0.4 to 0.6 cores.
+
+## What stands in the way
+
+1. **Machines of players whose link stays congested.** At any time about 12 of the 100 had thousands of players without a connection, 30 of them at some time before the cut. It began with the burst of time 0.
+   Those 30 waited 22% for their host in that burst, and the others 10%; their work was the same. A machine that drops packets makes its players time out, and their handshakes keep it dropping packets. Real viewers share
+   no such link. The 30 stalled for 5,979 ppm, and the other 70 for 359.
+2. **Edges that were probably at their limit of connections.** After the cut, 94 of the 254 remaining edges kept resetting new connections, most of them in regions with over 15,000 viewers for each edge. An edge accepts 17,952 under a limit of
+   20,000 files, and the fullest machines had three times that. `countDirectEdges` leaves no room for the generators' shared connections, or for those that a congested generator has abandoned. We did not separate the two,
+   and did not record the edges' own counters.
+3. **Packets.** Sending takes 2.4 times the cores of computing, and the tunnels alone more than the edges. Trouble began near 200,000 TCP segments a second on a machine, tunnel included. Fewer messages should
+   help more than cheaper ones. The edges' processes are at 4 times their limit.
+4. **The players' timeouts.** Even the best machine needed 13 s to reconnect, and most of that is the time to notice the loss.
+
+The next run needs at most 30,000 viewers on a machine of players, about a quarter more edges, and the edges' metrics.
+
+## All runs
+
+| Viewers | Viewers for each machine of players, and its cores | Generator | Lag | Outcome |
+|---|---|---|---|---|
+| 400,000 | 80,000; 8 | The loop yields to handshakes | 92 s | One machine never recovered from the cut, and ran out of ports. 4,001 ppm stalled. The old budget. |
+| 400,000 | 32,000; 3 | The loop only sleeps | 4.2 s | The handshakes saturated the cores for 5 s. 284 ppm. |
+| 400,000 | 40,000; 6 | One handshake computes at a time; 8,000 viewers a process | 0.8 s | **Passed.** All ten machines reconnected in 13 to 15 s. |
+| 4 million | 40,000; 6 | The same | 2 s or more | Stopped after a minute: 20 machines were congested from time 0. |
+| 4 million | 40,000; 6 | At most 192 dials at once (33193b13) | 6.4 s | The run above. |
+
+The bound on dials was a mistake, made without a rehearsal. It left 12 machines congested instead of 20. But after the cut every machine's dials waited over 1 s for it, probably behind those to dead or full edges.
+That alone fails the run, and it lengthened the reconnections above. We removed it. The rehearsals' ten machines were too few to show a fault that hits one in five to eight.
+
+[Load tests](../docs/load-tests.md#where-the-time-goes) has the commands.
