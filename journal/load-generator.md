@@ -50,3 +50,16 @@ Sleeping instead was not enough, because the runtime also preempts it. Now only 
 | One at a time | 85 ms | 26 ms | 18,400 | 12.1 s |
 
 That moves the delay to the handshakes, so their wait counts as lag too. With a core for each process it reached 0.7 s at 16,000 viewers, which is why a run that loses a site needs twice the processes.
+
+## The final version
+
+The first benchmark again, cfb278e3 against f015b85f, in the order of the runs:
+
+| Pair | Cores: old, new | Lag, ms: old, new | Replies p50 and p99, ms: old, new | Wait for the host, s: old, new |
+|---|---|---|---|---|
+| 1 | 6.15, 2.38 | 9, 55 | 9 and 26, 13 and 20 | 29, 2 |
+| 2 | 6.06, 1.69 | 8, 49 | 8 and 15, 12 and 19 | 5, 5 |
+| 3 | **Both failed** | A player process exited with an error; 7,838 | | 892, 1,502 |
+
+The ratios are 0.39 and 0.28, and over all five pairs that completed the medians' ratio is 0.38. In the third pair the host withheld a quarter to a half of the cores. The new generator then had at most
+20,000 of its 91,500 connections, and took 4.5 cores. Handshakes get their slot in the order of arrival, so a starved process may finish each one just too late, as the edges [once did](connections.md#the-problem). We have not tested that.
