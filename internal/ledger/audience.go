@@ -114,7 +114,9 @@ func (a *audience) countFloors(now clock.Millis, reported *message.Audience, arr
 	// The silent sessions that play on become overhead, which manifestRate reserves.
 	overheadRate := max(measured.unseenRate-money.Rate(a.ManifestRate), min(heldRate+endedRate, measured.unseenRate-measured.passiveRate))
 	a.playingRate, a.overheadRate = min(max(a.playingRate+overheadRate-a.overheadRate, 0), heldRate), overheadRate
-	unmeasuredRate := min(heldRate+endedRate, measured.unmeasuredRate)
+	// Behind a late meter, the departures of short sessions add up to several audiences, and would leave no seats.
+	peakRate := money.Rate(updatePeak(a.FloorPeak, now, maxMeterWait, a.ActiveRate))
+	unmeasuredRate := min(heldRate+endedRate, measured.unmeasuredRate, peakRate)
 	shownRate := min(measured.unexplainedRate.Scale(unexplainedFloorFactor), max(0, heldRate+endedRate-unmeasuredRate-overheadRate))
 	keptRate := max(heldRate-a.playingRate, unmeasuredRate+shownRate)
 	a.floorRate = money.Rate(a.ActiveRate-a.Duplicate.Rate) + keptRate

@@ -77,7 +77,10 @@ func (d *shardDemand) findRecentRequest(now clock.Millis) *message.SliceRequest 
 }
 
 func newLeadership(state *State, term uint64, now clock.Millis) *leadership {
-	estimate := &message.AudienceEstimate{Duplicate: &message.SilentFloors{}, ManifestPeak: &message.RecentPeak{}, ViewerPeak: &message.RecentPeak{}, IdlePeak: &message.RecentPeak{}}
+	estimate := &message.AudienceEstimate{
+		Duplicate: &message.SilentFloors{}, ManifestPeak: &message.RecentPeak{}, ViewerPeak: &message.RecentPeak{}, IdlePeak: &message.RecentPeak{},
+		FloorPeak: &message.RecentPeak{},
+	}
 	proto.Merge(estimate, state.meter.GetAudience())
 	return &leadership{
 		term: term, meter: newMeter(state), audience: audience{AudienceEstimate: estimate, overheadRate: state.audienceRate}, pacer: pacing.NewPacer(state.targetKbps), startedAt: now,

@@ -991,7 +991,9 @@ type AudienceEstimate struct {
 	// joiners is silent for the arrivals that have not reported yet.
 	Joiners []*SilentFloors `protobuf:"bytes,11,rep,name=joiners,proto3" json:"joiners,omitempty"`
 	// idle_peak is that of BudgetTerms.idle_length_ms.
-	IdlePeak      *RecentPeak `protobuf:"bytes,12,opt,name=idle_peak,json=idlePeak,proto3" json:"idle_peak,omitempty"`
+	IdlePeak *RecentPeak `protobuf:"bytes,12,opt,name=idle_peak,json=idlePeak,proto3" json:"idle_peak,omitempty"`
+	// floor_peak is that of active_rate.
+	FloorPeak     *RecentPeak `protobuf:"bytes,13,opt,name=floor_peak,json=floorPeak,proto3" json:"floor_peak,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1113,6 +1115,13 @@ func (x *AudienceEstimate) GetJoiners() []*SilentFloors {
 func (x *AudienceEstimate) GetIdlePeak() *RecentPeak {
 	if x != nil {
 		return x.IdlePeak
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetFloorPeak() *RecentPeak {
+	if x != nil {
+		return x.FloorPeak
 	}
 	return nil
 }
@@ -1882,7 +1891,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aSilence\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12-\n" +
-	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\xc8\x04\n" +
+	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\xfa\x04\n" +
 	"\x10AudienceEstimate\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12!\n" +
@@ -1899,7 +1908,9 @@ const file_ledger_proto_rawDesc = "" +
 	"viewerPeak\x12)\n" +
 	"\x10settings_version\x18\x14 \x01(\x04R\x0fsettingsVersion\x12-\n" +
 	"\ajoiners\x18\v \x03(\v2\x13.steer.SilentFloorsR\ajoiners\x12.\n" +
-	"\tidle_peak\x18\f \x01(\v2\x11.steer.RecentPeakR\bidlePeak\"=\n" +
+	"\tidle_peak\x18\f \x01(\v2\x11.steer.RecentPeakR\bidlePeak\x120\n" +
+	"\n" +
+	"floor_peak\x18\r \x01(\v2\x11.steer.RecentPeakR\tfloorPeak\"=\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"[\n" +
@@ -2029,19 +2040,20 @@ var file_ledger_proto_depIdxs = []int32{
 	12, // 26: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
 	11, // 27: steer.AudienceEstimate.joiners:type_name -> steer.SilentFloors
 	12, // 28: steer.AudienceEstimate.idle_peak:type_name -> steer.RecentPeak
-	15, // 29: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	23, // 30: steer.Account.slice:type_name -> steer.Slice
-	21, // 31: steer.Account.liability:type_name -> steer.Schedule
-	24, // 32: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 33: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 34: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	16, // 35: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	17, // 36: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	12, // 29: steer.AudienceEstimate.floor_peak:type_name -> steer.RecentPeak
+	15, // 30: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	23, // 31: steer.Account.slice:type_name -> steer.Slice
+	21, // 32: steer.Account.liability:type_name -> steer.Schedule
+	24, // 33: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 34: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 35: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	16, // 36: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	17, // 37: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
