@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"unicode"
@@ -115,6 +117,20 @@ func TestLineWithoutAnIdentifierIsARepeatOnlyAfterTheSameLines(t *testing.T) {
 		}
 		expectEqual(t, "bytes of "+bodies, v.sumLoggedBytes(popA), expectedCount*int64(entry.ByteCount))
 	}
+}
+
+func TestRegroupedLinesOfVarnishCountOnce(t *testing.T) {
+	template, err := os.ReadFile("../../cdnconfig/templates/varnish.tmpl")
+	require.NoError(t, err)
+	_, suffix, _ := strings.Cut(regexp.MustCompile(`varnishncsa -F '(.*)'`).FindStringSubmatch(string(template))[1], `"-" "-"`)
+	v := newFixture(t).startPlaying(popA)
+	entry := v.buildLogEntry(http.StatusOK, "")
+	combined := strings.TrimSpace(string(logtest.BuildDelivery("nginx", "", []logtest.Entry{entry}).Body))
+	first, second := combined+strings.Replace(suffix, "%{Varnish:vxid}x", "32770\n", 1), combined+strings.Replace(suffix, "%{Varnish:vxid}x", "5\n", 1)
+	for _, body := range []string{first, second, first + second} {
+		v.postLog("format=nginx&pop=cdn-a", body)
+	}
+	expectEqual(t, "bytes", v.sumLoggedBytes(popA), 2*int64(entry.ByteCount))
 }
 
 func TestLogOfAPopOfNewerSettingsIsDeferred(t *testing.T) {

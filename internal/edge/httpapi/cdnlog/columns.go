@@ -14,8 +14,8 @@ import (
 
 const commonLogTimeLayout = "02/Jan/2006:15:04:05 -0700"
 
-// nginxRequestIDPattern matches $request_id.
-var nginxRequestIDPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
+// requestIDPattern matches nginx's $request_id, or any identifier with a label. A bare number may be a size or a duration.
+var requestIDPattern = regexp.MustCompile(`^(?:[0-9a-f]{32}|request_id=\w[\w-]*)$`)
 
 // escapeStyle is how a quoted column holds a quotation mark.
 type escapeStyle int
@@ -85,13 +85,13 @@ func (p *Parser) findCommonLogTime(line []byte) (index, offset int) {
 	return index, offset
 }
 
-// splitCommonLogRow takes the results of findCommonLogTime. The row may end with nginx's $request_id.
+// splitCommonLogRow takes the results of findCommonLogTime. The row may end with a request identifier.
 func (p *Parser) splitCommonLogRow(line []byte, timeIndex, timeOffset int) error {
 	// The column before the time is the user name, which has the rest.
 	for index, column := range bytes.SplitN(line[:timeOffset-1], []byte{' '}, timeIndex) {
 		p.setColumn(p.columns[index], column)
 	}
-	if last := line[bytes.LastIndexByte(line, ' ')+1:]; len(last) == 32 && nginxRequestIDPattern.Match(last) {
+	if last := line[bytes.LastIndexByte(line, ' ')+1:]; !bytes.HasSuffix(last, []byte(`"`)) && requestIDPattern.Match(last) {
 		p.setValue(requestIDField, last)
 	}
 	return p.splitQuoted(line[timeOffset:], timeIndex, backslashEscapes)
