@@ -32,3 +32,22 @@ func TestArgumentsHaveTheValueThatWasTyped(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAListFlagMayBeRepeated(t *testing.T) {
+	for arguments, expectedError := range map[string]string{
+		"drain --provider alpha --provider bravo --reason x":  "--provider takes one value, and is given more than once",
+		"limit */*/* 1200 --channel=film --channel=sport":     "--channel takes one value, and is given more than once",
+		"drain --provider alpha --reason x":                   "",
+		"playlist-standby --edges a:1 --edges b:1 --state /x": "",
+	} {
+		parser, err := kong.New(&commandLine{}, kong.OptionFunc(registerDecoders))
+		require.NoError(t, err)
+		var actualError string
+		if _, err := parser.Parse(strings.Fields(arguments)); err != nil {
+			actualError = err.Error()
+		}
+		if actualError != expectedError {
+			t.Errorf("steer %s gave the error %q, expected %q", arguments, actualError, expectedError)
+		}
+	}
+}

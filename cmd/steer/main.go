@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -70,6 +71,20 @@ type commandLine struct {
 	Check    checkCommand    `cmd:"" group:"Analysis" help:"Check the promises against a recorded history."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+// BeforeResolve is kong's hook. It refuses a repeated flag that is no list, of which kong would keep the last value.
+func (*commandLine) BeforeResolve(command *kong.Context) error {
+	isGiven := map[*kong.Flag]bool{}
+	for _, element := range command.Path {
+		if flag := element.Flag; flag != nil && !flag.IsCumulative() {
+			if isGiven[flag] {
+				return fmt.Errorf("--%s takes one value, and is given more than once", flag.Name)
+			}
+			isGiven[flag] = true
+		}
+	}
+	return nil
 }
 
 func main() {
