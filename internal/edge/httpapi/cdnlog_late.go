@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"bytes"
+
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog"
 	"kiwara.example/steer/internal/edge/polling"
@@ -20,9 +22,10 @@ func (b *logBatch) sampleLine(state *playback.State, pop *topology.Pop, request 
 	}
 	b.samples[pop.Provider].AddLine(state.Session, func() latelog.Line {
 		m, _ := b.convertLine(state, request)
+		// A log that joins CMCD's headers has their separators even if all are absent.
 		return latelog.Line{
 			At: request.At, ByteCount: request.ByteCount, HasError: m.ErrorCount > 0,
-			HasState: len(request.CMCD) > 0, IsStalled: m.Flags&player.Stalled != 0,
+			HasState: len(bytes.Trim(request.CMCD, ", ")) > 0, IsStalled: m.Flags&player.Stalled != 0,
 		}
 	})
 }
