@@ -369,6 +369,12 @@ func (v *viewer) expectReport(parameters, expected string, headers ...string) {
 	expectEqual(v.t, "report", formatReport(v.getLastReport()), expected)
 }
 
+func (*scriptedEdge) OwnsLoggedSession(clock.Millis, *playback.State) bool { return false }
+
+func (*scriptedEdge) CountLoggedSession(clock.Millis, *player.Report) {}
+
+func (*scriptedEdge) ReleaseLoggedSession(uint64) {}
+
 func (*scriptedEdge) RepeatMove(clock.Millis, *playback.State) bool { return true }
 
 func (*scriptedEdge) IsPathAllowed(clock.Millis, *playback.State) bool { return true }

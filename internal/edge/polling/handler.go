@@ -14,6 +14,12 @@ import (
 type Core interface {
 	HandleReports(now clock.Millis, reports []player.Report, directives []player.Directive)
 	HandleMeasurements(now clock.Millis, reports []player.Report)
+	// OwnsLoggedSession reports whether this is the one edge that counts the passive player of token from its log lines.
+	OwnsLoggedSession(now clock.Millis, token *playback.State) bool
+	// CountLoggedSession takes a report of such an open session, which has a path and may have no measurement.
+	CountLoggedSession(now clock.Millis, report *player.Report)
+	// ReleaseLoggedSession stops counting an open session that another edge now owns.
+	ReleaseLoggedSession(key uint64)
 	// FindSession returns the session with the given key, or nil.
 	FindSession(key uint64) *Session
 	// OpenSession creates the session if necessary. It returns nil if the edge cannot serve it.

@@ -76,7 +76,19 @@ func (h *Handler) handleRecord(now clock.Millis, record *Record) RecordOutcome {
 		return RecordExpired
 	case record.Source != FromPlayer && (now-m.At > telemetry.MaxWindow || now-m.At < -clock.MaxSkew):
 		return RecordStale
-	case record.Source == FromReplicatedLog && (s == nil || !s.isPolling(now, interval) && !s.isRenewedByGate(now)):
+	}
+	isPolling := s != nil && s.isPolling(now, interval)
+	isOwned := isPolling || s != nil && s.isRenewedByGate(now)
+	isLogged := false
+	if !isPolling && h.isShownOnlyByLog(record) {
+		isLogged = h.core.OwnsLoggedSession(now, &record.State)
+		isOwned = isLogged
+		if !isLogged && s != nil && s.isLogged {
+			s.isLogged = false
+			h.core.ReleaseLoggedSession(record.State.GetKey())
+		}
+	}
+	if record.Source == FromReplicatedLog && !isOwned {
 		return RecordIgnored
 	}
 	if s == nil || s.firstUsedAt == 0 {
@@ -92,10 +104,21 @@ func (h *Handler) handleRecord(now clock.Millis, record *Record) RecordOutcome {
 	if !s.addRecorded(now, m, interval) {
 		return RecordIgnored
 	}
-	if !s.pending.isEmpty() && !s.isPolling(now, interval) && s.takeReportSlot(now, interval, 0) {
+	s.isLogged = isLogged
+	if isLogged && s.pending.isEmpty() {
+		// A line without CMCD still shows that the player is on its path.
+		s.pending.At, s.pending.Path = m.At, m.Path
+	}
+	if (isLogged || !s.pending.isEmpty()) && !isPolling && s.takeReportSlot(now, interval, 0) {
 		h.reportPending(now, s, &record.State)
 	}
 	return RecordAccepted
+}
+
+// isShownOnlyByLog reports whether record is a log line of a passive player on a PoP without a gate.
+func (h *Handler) isShownOnlyByLog(record *Record) bool {
+	path := record.Measurement.Path
+	return record.Source != FromPlayer && record.State.Kind == player.Passive && path != topology.NoPop && h.core.GetTopology().Pops[path].Gate == ""
 }
 
 func (s *Session) isRenewedByGate(now clock.Millis) bool { return now-s.renewedAt <= Retention }
@@ -137,7 +160,11 @@ func (h *Handler) reportPending(now clock.Millis, s *Session, token *playback.St
 		report.Held = player.Grant{}
 		report.HeldIssuedAt = s.pending.At
 		s.takePending(report)
-		h.core.HandleMeasurements(now, h.report[:])
+		if s.isLogged {
+			h.core.CountLoggedSession(now, report)
+		} else {
+			h.core.HandleMeasurements(now, h.report[:])
+		}
 		return
 	}
 	if s.issued.IssuedAt == 0 {

@@ -32,6 +32,8 @@ type Session struct {
 	firstUsedAt, lastUsedAt clock.Millis
 	hasPlayed               bool
 	tabs                    tabDetector
+	// isLogged means that this edge counts the session from its log lines; see Core.OwnsLoggedSession.
+	isLogged bool
 	// audioMeasuredAt is the time of the newest record of the audio track since the last report, or 0.
 	audioMeasuredAt clock.Millis
 	// renewedAt is the time of a gate's last request here, or 0.
