@@ -100,8 +100,8 @@ func (a *Agent) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		}
 		id := topology.PopID(index)
 		shouldFailOver = shouldFailOver || a.shouldFailOver(now, id)
+		isWarmingUp = isWarmingUp || a.isWarmingUp(now, id)
 		if a.findActivePop(now, id) != nil {
-			isWarmingUp = isWarmingUp || a.isWarmingUp(now, p)
 			result.Pops = append(result.Pops, p.buildStatus(now, id, t))
 			continue
 		}
@@ -124,7 +124,10 @@ func (a *Agent) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	}
 }
 
-// isWarmingUp reports whether the agent's first takeover of p is still to end.
-func (a *Agent) isWarmingUp(now clock.Millis, p *popState) bool {
-	return !p.wasHeadroomKnown && !p.isHeadroomKnown(now) && now-a.env.StartedAt < warmUpDuration+2*p.lastReport.ValidFor
+// isWarmingUp reports whether the agent's first takeover of pop is still to end. One that has not begun may still come, unless a report
+// has addressed the other agent.
+func (a *Agent) isWarmingUp(now clock.Millis, pop topology.PopID) bool {
+	p := a.pops[pop]
+	isPeerAddressed := !p.isDeclared && p.lastReport.At != 0 && p.lastReport.UseStandby != a.isStandby(pop)
+	return !isPeerAddressed && !p.wasHeadroomKnown && !p.isHeadroomKnown(now) && now-a.env.StartedAt < warmUpDuration+2*p.lastReport.ValidFor
 }
