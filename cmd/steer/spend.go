@@ -11,7 +11,7 @@ type spendCommand struct {
 	clientFlags
 	From      time.Time `help:"Only windows that start at or after this UTC date or time, such as 2030-06-01 or 2030-06-01T00:00:00+01:00." placeholder:"DATE"`
 	Until     time.Time `help:"Only windows that start before this UTC date or time." placeholder:"DATE"`
-	ByChannel bool      `help:"Print the estimated spend of each channel, in a deployment with several."`
+	ByChannel bool      `help:"Print the estimated spend of each channel."`
 }
 
 func (c *spendCommand) Run(ctx context.Context) error {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -18,14 +19,14 @@ type ChannelSpendRow struct {
 	WindowStart time.Time `json:"window_start"`
 	WindowEnd   time.Time `json:"window_end"`
 	Channel     string    `json:"channel"`
-	Dollars     float64   `json:"dollars" doc:"The viewers' billed bitrates x price. Meters know no channel."`
+	Dollars     float64   `json:"dollars" doc:"The viewers' billed bitrates x price. Meters know no channel, so only a single one has their spend."`
 }
 
 func (s *server) getChannelSpend(ctx context.Context, query *SpendQuery) ([]ChannelSpendRow, error) {
 	periods, current, err := s.listSpendPeriods(ctx, query)
 	rows := []ChannelSpendRow{}
 	for _, period := range periods {
-		for id, micros := range period.ChannelMicros {
+		for id, micros := range listChannelMicros(period, len(current.Topology.Channels)) {
 			if micros != 0 {
 				rows = append(rows, ChannelSpendRow{clock.Millis(period.FromMs).Time(), clock.Millis(period.UntilMs).Time(),
 					current.Topology.Channels[id].Name, money.Micros(micros).Dollars()})
@@ -33,6 +34,18 @@ func (s *server) getChannelSpend(ctx context.Context, query *SpendQuery) ([]Chan
 		}
 	}
 	return rows, err
+}
+
+// listChannelMicros returns the spend of period by ChannelID. No edge reports the cost of a single channel, which is the whole spend.
+func listChannelMicros(period *message.SpendPeriod, channelCount int) []int64 {
+	if channelCount > 1 {
+		return period.ChannelMicros
+	}
+	var total int64
+	for _, micros := range period.ProviderMicros {
+		total += micros
+	}
+	return []int64{total}
 }
 
 // PrintChannelSpendCSV writes rows as CSV.
