@@ -255,7 +255,7 @@ components:
         channel:
           type: string
         dollars:
-          description: The viewers' billed bitrates x price. Meters know no channel.
+          description: The viewers' billed bitrates x price. Meters know no channel, so only a single one has their spend.
           format: double
           type: number
         window_end:
@@ -549,6 +549,9 @@ components:
           format: int64
           type: integer
         moved_count:
+          format: int64
+          type: integer
+        unforced_count:
           format: int64
           type: integer
         unknown_bitrate_count:
@@ -974,6 +977,10 @@ components:
           type:
             - array
             - "null"
+        unforced_count:
+          description: Passive players that cannot be moved, and viewers whose ceiling nothing enforces.
+          format: int64
+          type: integer
         unknown_bitrate_count:
           description: Viewers that only moved_count covers, because no viewer of their edge reports a bitrate.
           format: int64

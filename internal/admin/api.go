@@ -110,6 +110,7 @@ type ChangeResult struct {
 type Impact struct {
 	MovedCount          int64    `json:"moved_count"`
 	LimitedCount        int64    `json:"limited_count" doc:"Viewers whose bitrate would fall."`
+	UnforcedCount       int64    `json:"unforced_count,omitempty" doc:"Passive players that cannot be moved, and viewers whose ceiling nothing enforces."`
 	LowDollarsPerHour   float64  `json:"low_dollars_per_hour" doc:"The change in spend if each moved viewer gets its cheapest allowed PoP."`
 	HighDollarsPerHour  float64  `json:"high_dollars_per_hour" doc:"The same for the most expensive allowed PoP. The cap still holds."`
 	UnknownBitrateCount int64    `json:"unknown_bitrate_count,omitempty" doc:"Viewers that only moved_count covers, because no viewer of their edge reports a bitrate."`

@@ -183,6 +183,7 @@ func (s *server) estimateImpact(ctx context.Context, current, next *settings.Set
 	for _, effect := range effects {
 		impact.MovedCount += effect.MovedCount
 		impact.LimitedCount += effect.LimitedCount
+		impact.UnforcedCount += effect.UnforcedCount
 		impact.UnknownBitrateCount += effect.UnknownBitrateCount
 		impact.LowDollarsPerHour += convertToHourly(effect.LowRateChange)
 		impact.HighDollarsPerHour += convertToHourly(effect.HighRateChange)

@@ -81,6 +81,10 @@ func printEffects(output io.Writer, result *ChangeResult) {
 	// Impact does not count the step-down under a pending cap, so it would contradict the warning below.
 	if impact := result.Impact; impact != nil && result.PendingCap == nil {
 		fmt.Fprintf(output, "It forces %d viewers to move, and %d to a lower bitrate.\n", impact.MovedCount, impact.LimitedCount)
+		if impact.UnforcedCount > 0 {
+			fmt.Fprintf(output, "It cannot force %d more: a passive player takes no move, and a limit needs the module, a gate or shared playlists.\n",
+				impact.UnforcedCount)
+		}
 		if impact.LowDollarsPerHour != 0 || impact.HighDollarsPerHour != 0 {
 			fmt.Fprintf(output, "Spend changes by %+.2f to %+.2f dollars an hour at the current bitrates (cheapest to most expensive allowed PoPs). "+
 				"The cap still holds.\n", impact.LowDollarsPerHour, impact.HighDollarsPerHour)

@@ -28,9 +28,9 @@ const (
 type viewerState struct {
 	path topology.PopID
 	// directedPath is the target of the last join or move.
-	directedPath                    topology.PopID
-	bitrateKbps                     uint16
-	isStalled, isSteered, isPassive bool
+	directedPath                                 topology.PopID
+	bitrateKbps                                  uint16
+	isStalled, isSteered, isPassive, lacksModule bool
 }
 
 // isWatching reports whether s counts as a viewer. The edge may learn of a passive player only when a gate renews its grant.
@@ -44,6 +44,7 @@ func (p *viewerState) update(report *player.Report, isSteered bool) {
 	}
 	p.isSteered = isSteered
 	p.isPassive = report.Kind == player.Passive
+	p.lacksModule = report.Kind != player.Module
 	if report.Flags&measurementFlags != 0 {
 		p.isStalled = report.Flags&player.Stalled != 0
 	}
@@ -75,6 +76,7 @@ func (c *sessionStatistics) describe(s *session, viewer *nodestatus.Session) {
 	viewer.IsStalled = p.isStalled
 	viewer.IsSteered = p.isSteered
 	viewer.IsPassive = p.isPassive
+	viewer.LacksModule = p.lacksModule
 	viewer.IsUnmeasured = s.unmeasuredCount > c.maxUnmeasuredCounts[s.channel]
 	viewer.Channel = s.channel
 }

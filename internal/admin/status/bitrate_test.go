@@ -5,8 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/nodestatus"
 )
@@ -46,5 +49,40 @@ func TestEffectOfAChangeCountsViewersWithoutAReportedBitrate(t *testing.T) {
 	}
 	if effect := estimateEffect(0, 0); effect != (Effect{UnknownBitrateCount: 4}) {
 		t.Errorf("without any bitrate the effect is %+v, expected 4 unknown bitrates", effect)
+	}
+}
+
+func TestEffectOfAChangeLeavesOutViewersThatNothingForces(t *testing.T) {
+	for name, test := range map[string]struct {
+		session        nodestatus.Session
+		editDeployment func(*config.Deployment)
+		isForced       bool
+	}{
+		"module":           {isForced: true},
+		"standard":         {session: nodestatus.Session{LacksModule: true}},
+		"standard at gate": {nodestatus.Session{LacksModule: true}, func(d *config.Deployment) { d.Providers[0].Gate = config.GateSelfRun }, true},
+	} {
+		deployment := roletest.NewDeployment()
+		if test.editDeployment != nil {
+			test.editDeployment(deployment)
+		}
+		test.session.BitrateKbps, test.session.IsSteered = 2000, true
+		sample := SessionSample{Settings: settings.NewInitial(deployment), Sessions: []nodestatus.Session{test.session}, Weight: 2}
+		effect := sample.EstimateEffect(sample.Settings, 0.5)
+		if test.isForced && (effect.LimitedCount != 2 || effect.UnforcedCount != 0) || !test.isForced && effect != (Effect{UnforcedCount: 2}) {
+			t.Errorf("%s: the effect is %+v, expected 2 viewers with isForced %v", name, effect, test.isForced)
+		}
+	}
+}
+
+func TestDrainMovesNoPassivePlayer(t *testing.T) {
+	deployment := roletest.NewDeployment()
+	sample := SessionSample{Settings: settings.NewInitial(deployment), Weight: 1, Sessions: []nodestatus.Session{
+		{BitrateKbps: 2000, IsSteered: true, LacksModule: true}, {BitrateKbps: 2000, IsSteered: true, LacksModule: true, IsPassive: true},
+	}}
+	drained := roletest.NewDeployment()
+	drained.Pops[roletest.AlphaPop].Retired = true
+	if effect := sample.EstimateEffect(settings.NewInitial(drained), 0); effect.MovedCount != 1 || effect.UnforcedCount != 1 {
+		t.Errorf("the effect is %+v, expected 1 moved and 1 unforced viewer", effect)
 	}
 }

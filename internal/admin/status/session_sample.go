@@ -36,6 +36,8 @@ func (c *SessionSample) CountBy(getKey func(nodestatus.Session) uint32) []*messa
 type Effect struct {
 	MovedCount   int64 `json:"moved_count"`
 	LimitedCount int64 `json:"limited_count"`
+	// UnforcedCount is the number of viewers that the settings would move or limit, if anything could make them.
+	UnforcedCount int64 `json:"unforced_count,omitempty"`
 	// UnknownBitrateCount is the number of viewers that only MovedCount covers, because no viewer of the edge reports a bitrate.
 	UnknownBitrateCount int64 `json:"unknown_bitrate_count,omitempty"`
 	// LowRateChange and HighRateChange assume the cheapest and the most expensive allowed PoP for each moved viewer.
@@ -81,11 +83,19 @@ func (c *SessionSample) estimateEffectUnder(next *settings.Settings, ceilingKbps
 		if session.IsSteered {
 			ladder := next.Topology.Channels[session.Channel].Ladder
 			limit := min(next.GetSessionLimit(c.Now, cohort, session.Channel), ceilingKbps)
-			if rungKbps := int64(ladder[ladder.FindRung(limit)]); rungKbps < kbps && limit < c.Settings.GetSessionLimit(c.Now, cohort, session.Channel) {
+			rungKbps := int64(ladder[ladder.FindRung(limit)])
+			isAboveLimit := rungKbps < kbps && limit < c.Settings.GetSessionLimit(c.Now, cohort, session.Channel)
+			isOnForbiddenPop := !next.IsPopAllowed(c.Now, cohort, session.Pop) && c.Settings.IsPopAllowed(c.Now, cohort, session.Pop)
+			pop := &next.Topology.Pops[session.Pop]
+			isEnforced := !session.LacksModule || pop.Gate != "" || pop.HasSharedPlaylists
+			if isAboveLimit && !isEnforced || isOnForbiddenPop && session.IsPassive {
+				effect.UnforcedCount += c.Weight
+			}
+			if isAboveLimit && isEnforced {
 				effect.LimitedCount += c.Weight
 				nextKbps = rungKbps
 			}
-			if !next.IsPopAllowed(c.Now, cohort, session.Pop) && c.Settings.IsPopAllowed(c.Now, cohort, session.Pop) {
+			if isOnForbiddenPop && !session.IsPassive {
 				effect.MovedCount += c.Weight
 				lowPrice, highPrice = findPriceRange(c.Now, next, cohort)
 			}

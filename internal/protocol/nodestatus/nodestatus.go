@@ -28,6 +28,8 @@ type Session struct {
 	Channel                                       topology.ChannelID
 	BitrateKbps                                   uint16
 	IsStalled, IsSteered, IsUnmeasured, IsPassive bool
+	// LacksModule means that the player does not enforce its ceiling.
+	LacksModule bool
 }
 
 // AddTo counts the session, which must have a path, as weight viewers of group.
