@@ -19,6 +19,8 @@ TICKS_PER_SECOND = 100
 # The viewers of time 0 begin to connect at this scenario time.
 CONNECT_SECOND = -22
 STEADY_SECOND_COUNT = 60
+# A player notices the loss of its edge within this time.
+DETECTION_SECOND_COUNT = 12
 
 
 def read_records(path):
@@ -28,7 +30,8 @@ def read_records(path):
 def find_quantile(counts, share):
     """Returns the least key of counts that share of the counts do not exceed."""
     keys = sorted(counts)
-    return next((key for key, total in zip(keys, accumulate(counts[key] for key in keys)) if total >= share * counts.total()), None)
+    threshold = share * counts.total()
+    return next((key for key, total in zip(keys, accumulate(counts[key] for key in keys)) if total >= threshold), None)
 
 
 class Machine:
@@ -75,9 +78,14 @@ class Machine:
         return next(second for second, count in counts.items() if counts[options.incident] - count >= 0.9 * move_count), move_count
 
     def find_reconnect_time(self, options):
-        """Returns when 99% of the players that lost a connection after the cut had a reply again, and their number."""
-        counts = Counter({second + 1: self.sum_histogram("outages", second, second + 1).total() for second in range(options.cut, max(self.records) + 1)})
-        counts[math.inf] = sum(record["connections"]["disconnected_count"] for record in self.records[max(self.records)])
+        """Returns when 99% of the players that were using a connection at the cut, and lost it, had a reply again, and their number."""
+        counts = Counter()
+        for second in range(options.cut, max(self.records) + 1):
+            outages = self.sum_histogram("outages", second, second + 1)
+            counts[second + 1] = sum(count for milliseconds, count in outages.items() if second - milliseconds / 1000 <= options.cut + 1)
+        # At most so many never had a reply again.
+        later_seconds = range(options.cut + DETECTION_SECOND_COUNT, max(self.records) + 1)
+        counts[math.inf] = min(sum(record["connections"]["disconnected_count"] for record in self.records[second]) for second in later_seconds)
         return find_quantile(counts, 0.99), counts.total()
 
 
@@ -113,7 +121,9 @@ def print_interval(machines, first, last):
     print_table([{f"{first} to {last} s": name, "machines": len(group)} | compute_shares(group, first, last) for name, group in groups.items()])
     rows = []
     for name in HISTOGRAMS:
-        counts = sum((machine.sum_histogram(name, first, last) for machine in machines), Counter())
+        counts = Counter()
+        for machine in machines:
+            counts.update(machine.sum_histogram(name, first, last))
         rows.append({"ms": name, "count": counts.total()} | {label: find_quantile(counts, share) for label, share in (("p50", 0.5), ("p90", 0.9), ("p99", 0.99), ("max", 1))})
     print_table(rows)
 
