@@ -100,6 +100,7 @@ These describe the allowances, per-edge accounts and floor reservations that exp
 - [Fault simulation](fault-simulation.md)
 - [The baseline](baseline.md)
 - [Runs on real processes and machines](real-process-runs.md)
+- [The credit budget on real processes](credit-on-real-processes.md)
 - [Runs on real machines](real-machines.md)
 - [The load generator of direct viewers](load-generator.md)
 - [Where the time goes at full size](time-table.md)
