@@ -36,6 +36,8 @@ type Plan struct {
 	IsWholeWindow bool
 	// ChecksStatus adds Oracle.ExpectStatusWithinCap.
 	ChecksStatus bool
+	// HasEdgePools replaces the named edges with pools.
+	HasEdgePools bool
 }
 
 // generator draws the values of a plan or a fault.

@@ -64,7 +64,11 @@ func (p *Plan) Run(log io.Writer, sink history.Sink) (*Outcome, error) {
 	if err := world.Validate(); err != nil {
 		return nil, fmt.Errorf("seed %d: %w", p.Seed, err)
 	}
-	simulation, err := engine.New(world, engine.Options{Log: log, Sink: sink})
+	options := engine.Options{Log: log, Sink: sink}
+	if p.HasEdgePools {
+		options.EditDeployment = engine.ConvertEdgesToPools
+	}
+	simulation, err := engine.New(world, options)
 	if err != nil {
 		return nil, fmt.Errorf("seed %d: %w", p.Seed, err)
 	}
