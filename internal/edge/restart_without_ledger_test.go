@@ -116,8 +116,7 @@ func TestRestartedEdgeWithoutTheLedgerPaysForAFailoverToACostlierGate(t *testing
 		for _, v := range viewers {
 			p := v.buildPoll()
 			p.Pathway = roletest.BravoPop
-			// The reply may direct the player back to its first PoP.
-			if v.send(0, p); v.state.IsUnpaidAt(f.edges[0].GetTopology(), v.state.Path) {
+			if v.send(0, p); v.state.IsUnpaidAt(f.edges[0].GetTopology(), roletest.BravoPop) {
 				t.Errorf("delay = %d ms: session %d is unpaid after its failover, so its gate holds it", delay, v.state.Session)
 				break
 			}

@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -43,8 +44,9 @@ func reserveWorstCase(options worldOptions) worldOptions {
 
 // checkManifestPromise calls run, in which players without a gate spend more than their recent mean, under both settings of
 // budget.reserve_worst_case. With it, checkBill applies. Without it, the ledger commits at most the cap once the audience has been steady
-// during a pause, and reports a bill above the cap.
-func checkManifestPromise(t *testing.T, options worldOptions, run, checkBill func(*world)) {
+// during a pause, and reports a bill above the cap. The results, which are those without it, are the highest committed share of the cap
+// during the pause and the highest billed share.
+func checkManifestPromise(t *testing.T, options worldOptions, run, checkBill func(*world)) (committedRatio, spendRatio float64) {
 	t.Run("worst case", func(t *testing.T) {
 		w := newWorld(t, reserveWorstCase(options))
 		run(w)
@@ -62,6 +64,7 @@ func checkManifestPromise(t *testing.T, options worldOptions, run, checkBill fun
 			}
 			excessMicros = max(excessMicros, w.getLedgerStatus().ExcessMicros)
 			if status, isKnown := w.findLeader().core.GetWindowStatus(w.getWindow()); isKnown && slices.ContainsFunc(w.viewers, func(v *viewer) bool { return v.isPaused }) {
+				committedRatio = max(committedRatio, float64(status.Committed)/float64(status.Cap))
 				if len(w.viewers) != viewerCount {
 					viewerCount, steadyFrom = len(w.viewers), w.now+clock.Minute
 				}
@@ -74,9 +77,11 @@ func checkManifestPromise(t *testing.T, options worldOptions, run, checkBill fun
 		w.runUntil((w.now - origin).Seconds() + 5)
 		requireWithin(t, "committed / cap at the end of a pause", pausedRatio, 0, 1.001)
 		limit, _ := w.settings.GetCap(0)
-		excessShare := max(0, slices.Max(w.bills)/float64(limit)-1)
+		spendRatio = slices.Max(w.bills) / float64(limit)
+		excessShare := max(0, spendRatio-1)
 		requireWithin(t, "reported excess / cap", float64(excessMicros)/float64(limit), excessShare-0.001, excessShare+0.001)
 	})
+	return committedRatio, spendRatio
 }
 
 func TestPausedUngatedPlayersStayCharged(t *testing.T) {
@@ -103,7 +108,7 @@ func TestRepeatedKillsOfIdleEdgesReserveLittle(t *testing.T) {
 }
 
 func TestPausedUngatedPlayersOfAKilledEdgeStayCharged(t *testing.T) {
-	checkManifestPromise(t, newUngatedOptions(player.Standard, 50, 6000), func(w *world) {
+	committedRatio, _ := checkManifestPromise(t, newUngatedOptions(player.Standard, 50, 6000), func(w *world) {
 		w.runUntil(30)
 		w.setPausedShare(1)
 		w.killEdges()
@@ -114,6 +119,7 @@ func TestPausedUngatedPlayersOfAKilledEdgeStayCharged(t *testing.T) {
 		w.setPausedShare(0)
 		w.runUntil(600)
 	}, (*world).requireWithinCap)
+	require.ExpectedFailure(t, "status_overstates_commitment", checkRange("committed / cap during the pause", committedRatio, 0, 1.001))
 }
 
 func TestSilentPassivePlayersCountAsAudience(t *testing.T) {
@@ -176,7 +182,7 @@ func TestRoundsResumeAfterALedgerOutageWithoutPopAgents(t *testing.T) {
 func TestRetriesWithoutAGateStayWithinTheCap(t *testing.T) {
 	options := newUngatedOptions(player.Standard, 100, 600)
 	options.edit = func(d *config.Deployment) { d.Player.RetryInterval = 500 * time.Millisecond }
-	checkManifestPromise(t, options, func(w *world) {
+	_, spendRatio := checkManifestPromise(t, options, func(w *world) {
 		w.runUntil(50)
 		for _, v := range w.viewers {
 			v.maxKbps = 365
@@ -184,6 +190,7 @@ func TestRetriesWithoutAGateStayWithinTheCap(t *testing.T) {
 		w.network = networkFailing
 		w.runUntil(120)
 	}, func(w *world) { requireWithin(w.t, "spend ratio", w.computeSpendRatio(1), 0.4, 1) })
+	require.ExpectedFailure(t, "ungated_retries_exceed_cap", checkRange("spend ratio", spendRatio, 0, 1))
 }
 
 func TestFloorsOfACutOffSiteStayReservedWithoutItsMeter(t *testing.T) {

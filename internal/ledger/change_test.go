@@ -85,6 +85,20 @@ func TestPriceRiseIsALiabilityUntilEdgesKnowIt(t *testing.T) {
 	requireWithin(t, "bill / committed", w.bills[0]/float64(status.Committed), 0.5, 1)
 }
 
+func TestPriceRiseIsPendingWhileTheCommitmentsExceedTheCap(t *testing.T) {
+	w := newWorld(t, defaultOptions)
+	w.runUntil(100)
+	w.changeSettings(func(d *config.Deployment) { d.Providers[0].PricePerGB *= 3 })
+	w.runUntil(102)
+	if status := w.getLedgerStatus(); !status.IsCapPending {
+		t.Errorf("status is %v after the rise, expected IsCapPending; the cap is %d", status, w.getStatus(0).Cap)
+	}
+	w.runUntil(320)
+	if status := w.getLedgerStatus(); status.IsCapPending {
+		t.Errorf("status is %v in the next window, expected no IsCapPending", status)
+	}
+}
+
 func TestPriceRiseLowersTheTargetBitrate(t *testing.T) {
 	w := newWorld(t, defaultOptions)
 	w.runUntil(100)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/lab/require"
 )
 
 var testChannels = []config.Channel{
@@ -17,17 +18,29 @@ var testChannels = []config.Channel{
 	{Name: "long-segments", LadderKbps: []int{300, 1500, 4000}, Player: config.Player{SegmentDuration: 6 * time.Second, MaxBuffer: 18 * time.Second}},
 }
 
-// TestChannelsShareTheCapUnderRandomFaults adds the channel with the deepest token buckets while running.
+// runChannelFaults adds the channel with the deepest token buckets while running.
+func (w *world) runChannelFaults(seed uint64) {
+	w.checkBoundsAtEachStep()
+	w.runUntil(10)
+	w.changeSettings(func(d *config.Deployment) { d.Channels = testChannels })
+	w.addViewers(len(w.viewers)/2 + 28)
+	w.runRandomFaults(seed, 100)
+}
+
 func TestChannelsShareTheCapUnderRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := newRandomWorld(t, seed, allKinds, testChannels[:2]...)
-			w.checkBoundsAtEachStep()
-			w.runUntil(10)
-			w.changeSettings(func(d *config.Deployment) { d.Channels = testChannels })
-			w.addViewers(len(w.viewers)/2 + 28)
-			w.runRandomFaults(seed, 100)
+			newRandomWorld(t, seed, allKinds, testChannels[:2]...).runChannelFaults(seed)
 		})
 	}
+}
+
+func TestLiabilityCoversTheRateOfAllChannels(t *testing.T) {
+	t.Parallel()
+	const seed = 368
+	w := newRandomWorld(t, seed, allKinds, testChannels[:2]...)
+	w.expectsRateViolation = true
+	w.runChannelFaults(seed)
+	require.ExpectedFailure(t, "rate_exceeds_liability", w.rateViolation)
 }

@@ -143,7 +143,7 @@ func TestAcceptedExposureOfAStoppedEdgeStaysWithinTheCap(t *testing.T) {
 				w := changeAfterRestart(t, kind, edit)
 				// The change may be pending until the credit that was sold before it has expired.
 				w.runUntil(78)
-				for w.getStatus(0).IsPending() && w.now < origin+73*clock.Second+w.model.ReducedLength {
+				for w.getLedgerStatus().IsCapPending && w.now < origin+73*clock.Second+w.model.ReducedLength {
 					w.runUntil((w.now - origin).Seconds() + 1)
 				}
 				requireWithin(t, "committed / cap", w.findHighestCommittedRatio(240), 0, 1.001)

@@ -77,11 +77,12 @@ func TestRestoreKeepsTheManifestFloorsOfARestartedEdge(t *testing.T) {
 	options := newUngatedOptions(player.Standard, 50, 5000)
 	options.window = 10 * time.Minute
 	options.edit = func(d *config.Deployment) { d.Regions[0].ExpectedViewers = options.viewerCount }
-	checkManifestPromise(t, options, func(w *world) {
+	committedRatio, _ := checkManifestPromise(t, options, func(w *world) {
 		w.restoreLedgerDuringPause()
 		w.runUntil(610)
 		w.countAdmitted()
 		w.setPausedShare(0)
 		w.runUntil(1200)
 	}, func(w *world) { requireWithin(w.t, "spend ratio", w.computeSpendRatio(1), 0.5, 1) })
+	require.ExpectedFailure(t, "status_overstates_commitment", checkRange("committed / cap during the pause", committedRatio, 0, 1.001))
 }

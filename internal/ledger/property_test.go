@@ -47,10 +47,8 @@ func TestRandomFaultsKeepTheBillWithinTheCapUnderDefaultSettings(t *testing.T) {
 
 // runRandomFaults checks the bills of four budget windows and, if they cover all players, the bounds at each step.
 func (w *world) runRandomFaults(seed uint64, headroomFactor int) {
-	if w.settings.Topology.Deployment.Budget.ReservesWorstCase {
+	if w.settings.Topology.Deployment.Budget.ReservesWorstCase || len(w.kinds) == 0 {
 		w.checkBoundsAtEachStep()
-	} else if len(w.kinds) == 0 {
-		w.afterStep = (&boundChecker{world: w, newest: ledger.NewState(), checksOnlySpend: true}).check
 	}
 	w.redirectsPlayers = true
 	w.headroom = headroomFactor * w.headroom
@@ -163,8 +161,6 @@ type boundChecker struct {
 	// retryReserve is the cost of the failures that no edge has learned of, if the players keep no token bucket.
 	retryReserve money.Fractional
 	failedAt     clock.Millis
-	// checksOnlySpend omits the bound of the rate.
-	checksOnlySpend bool
 }
 
 func (w *world) checkBoundsAtEachStep() {
@@ -183,8 +179,11 @@ func (c *boundChecker) check() {
 	}
 	rate, backlog := c.sumDirectives()
 	maxRate, maxSpent := c.newest.ComputeBounds(c.now)
-	if rate > maxRate && !c.checksOnlySpend {
-		c.t.Fatalf("at %d ms the directives cost a rate of %d, and the liability is %d", c.now-origin, rate, maxRate)
+	if rate > maxRate {
+		c.rateViolation = fmt.Errorf("at %d ms the directives cost a rate of %d, and the liability is %d", c.now-origin, rate, maxRate)
+		if !c.expectsRateViolation {
+			c.t.Fatal(c.rateViolation)
+		}
 	}
 	if c.network == networkFailing && len(c.kinds) == 0 {
 		c.failedAt = c.now
@@ -244,7 +243,7 @@ func (v *viewer) computeExposure(w *world) (money.Rate, money.Fractional) {
 }
 
 func newRandomWorld(t *testing.T, seed uint64, kinds []player.Kind, channels ...config.Channel) *world {
-	// Only that setting bounds the rate of silent players. By default, the meters measure it.
+	// Only that setting bounds the rate of silent players without a gate or the module. By default, the meters measure it.
 	return newWorld(t, reserveWorstCase(newRandomOptions(seed, kinds, channels)))
 }
 

@@ -36,7 +36,7 @@ type State struct {
 	halt         *message.Halt
 	// gapFrom and gapUntil are the rounds around the latest outage.
 	gapFrom, gapUntil clock.Millis
-	// capLoweredAt is the time of the last change that lowered the cap of its own window.
+	// capLoweredAt is the time of the last change that lowered the cap of its own window, or raised a cost and so lowered what the cap pays for.
 	capLoweredAt clock.Millis
 	// auditedFreezesMs are the times of the newest freeze orders in the log, in ascending order.
 	auditedFreezesMs []int64
@@ -75,16 +75,20 @@ func (s *State) applySettings(encoded *message.Settings) {
 	if encoded.IsRecovered && s.halt == nil {
 		s.halt = &message.Halt{AtMs: encoded.ChangedAtMs, Reason: "a node held settings that the log lacked"}
 	}
-	window := updated.Topology.Windows.WindowAt(clock.Millis(encoded.ChangedAtMs))
-	limit, _ := updated.GetCap(window)
-	if replacedLimit, _ := cmp.Or(replaced, updated).GetCap(window); limit < replacedLimit {
-		s.capLoweredAt = clock.Millis(encoded.ChangedAtMs)
-	}
+	previousModel := s.model
 	s.terms = s.terms.appendVersion(replaced, updated)
 	s.model = spending.NewCostModel(updated.Topology)
 	// The next round counts the audience by PoP. Until then it may be on any.
-	_, floorFactor := weighRise(s.terms[len(s.terms)-1].rise, &message.Audience{})
+	rise := s.terms[len(s.terms)-1].rise
+	_, floorFactor := weighRise(rise, &message.Audience{})
 	s.audienceRate = s.audienceRate.Scale(floorFactor)
+	window := updated.Topology.Windows.WindowAt(clock.Millis(encoded.ChangedAtMs))
+	limit, _ := updated.GetCap(window)
+	replacedLimit, _ := cmp.Or(replaced, updated).GetCap(window)
+	isExposed := cmp.Or(previousModel, s.model).ListExposedPops(s.model)
+	if limit < replacedLimit || max(rise.GetCreditFactor(), floorFactor, rise.Manifest) > 1 || slices.Contains(isExposed, true) {
+		s.capLoweredAt = clock.Millis(encoded.ChangedAtMs)
+	}
 }
 
 func (s *State) applyRound(round *message.Round) {

@@ -76,8 +76,9 @@ func TestThrottleLowersAllSessionsEvenly(t *testing.T) {
 			t.Fatalf("%s: mean ceiling is %.0f kbit/s with ample money, expected 4500", name, meanKbps)
 		}
 		lower(f.shard)
-		// The steps that have been paid run out first.
-		if meanKbps := f.play(sessions, topRung, 75); meanKbps < 2400 || meanKbps > 2500.5 {
+		// A lower slice recalls no credit, so the steps that have been paid run out first.
+		roundCount := map[string]int{"pace": 3, "slice": 75}[name]
+		if meanKbps := f.play(sessions, topRung, roundCount); meanKbps < 2400 || meanKbps > 2500 {
 			t.Errorf("%s: mean ceiling is %.0f kbit/s, expected just below 2500", name, meanKbps)
 		}
 		for _, s := range sessions {

@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/disk"
@@ -42,10 +44,8 @@ func (tr *trial) grantSeats() {
 	})
 }
 
-// measureDrainedJoinShare returns the share of joins on alpha's PoPs, and fails if nobody joins.
-func (tr *trial) measureDrainedJoinShare(duration clock.Millis) float64 {
-	var drainedCount float64
-	joinCount := 0.0
+// countJoins returns the number of all joins, and of those on alpha's PoPs.
+func (tr *trial) countJoins(duration clock.Millis) (joinCount, drainedCount float64) {
 	tr.measureShare(duration, func(sent player.Report, received player.Directive) bool {
 		if sent.Path == topology.NoPop && received.MoveTo != topology.NoPop {
 			joinCount++
@@ -55,6 +55,12 @@ func (tr *trial) measureDrainedJoinShare(duration clock.Millis) float64 {
 		}
 		return false
 	})
+	return joinCount, drainedCount
+}
+
+// measureDrainedJoinShare returns the share of joins on alpha's PoPs, and fails if nobody joins.
+func (tr *trial) measureDrainedJoinShare(duration clock.Millis) float64 {
+	joinCount, drainedCount := tr.countJoins(duration)
 	if joinCount == 0 {
 		tr.Fatal("no viewer joined")
 	}
@@ -102,20 +108,31 @@ func TestEdgeTakesNoTokensBeforeTheSettingsThatTheirAgentHas(t *testing.T) {
 	}
 }
 
-func TestEdgeWithoutAnyFileLearnsOverridesAndAdmitsJoinersWithoutALedger(t *testing.T) {
-	t.Parallel()
-	// Under a binding cap, the edges would hold all of the shards' seats, and lose them.
-	tr := startTrial(t, churningWorld+"budget: {cap_ratio: 5}", engine.Options{})
+// runLossOfLedgersAndEdges checks that edges on empty disks learn an override without a ledger, and returns an error if they admit nobody.
+func runLossOfLedgersAndEdges(t *testing.T, world string) error {
+	tr := startTrial(t, world, engine.Options{})
 	tr.addOverride(newDrain("alpha-*"), clock.Hour)
 	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleLedger), (*cluster.Process).Kill)
 	edges := tr.Cluster.ListProcesses(config.RoleEdge)
 	tr.restartOnEmptyDisks(edges)
-	if share := tr.measureDrainedJoinShare(25 * clock.Second); share > 0 {
-		t.Errorf("%.2f of the joins went to a drained PoP", share)
+	joinCount, drainedCount := tr.countJoins(25 * clock.Second)
+	if drainedCount > 0 {
+		t.Errorf("%v of %v joins went to a drained PoP", drainedCount, joinCount)
 	}
 	for _, edge := range edges {
 		if version := edge.GetNode().Settings().Version; version != 2 {
 			t.Errorf("%s has settings version %d, expected 2", edge, version)
 		}
 	}
+	if joinCount == 0 {
+		return errors.New("no viewer joined")
+	}
+	return nil
+}
+
+func TestEdgeWithoutAnyFileLearnsOverridesAndAdmitsJoinersWithoutALedger(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, runLossOfLedgersAndEdges(t, churningWorld+"budget: {cap_ratio: 5}"))
+	// Under a binding cap, the edges hold all of the shards' seats, and lose them.
+	require.ExpectedFailure(t, "seats_lost_with_edges", runLossOfLedgersAndEdges(t, churningWorld))
 }

@@ -52,3 +52,30 @@ func TestGrantsFitTheCreditAfterAPriceCut(t *testing.T) {
 	t.Parallel()
 	require.ExpectedFailure(t, "unpaid_grant_after_price_cut", collectViolations(t, "has granted a rate", []*Plan{NewPlan(949)}))
 }
+
+func useEdgePools(plans []*Plan) []*Plan {
+	for _, plan := range plans {
+		plan.HasEdgePools = true
+	}
+	return plans
+}
+
+// In this plan, the last slice before the ledger's loss goes to a shard without a quorum, so no edge has the receipt of its round.
+func TestRestoreCountsASliceThatNoReceiptShows(t *testing.T) {
+	t.Parallel()
+	violations := collectViolations(t, "the shards may have sold", useEdgePools(listReducedPlan(93, 0, 113)))
+	require.ExpectedFailure(t, "restore_omits_uncommitted_slice", violations)
+}
+
+func TestPoolsAdmitJoinersAfterARestore(t *testing.T) {
+	t.Parallel()
+	violations := collectViolations(t, "joiners for lack of money", useEdgePools(listReducedPlan(248, 113)))
+	require.ExpectedFailure(t, "joiners_wait_after_restore_with_pool", violations)
+}
+
+func TestCapCutHoldsWhileADuplicatedPoolMemberTakesOver(t *testing.T) {
+	t.Parallel()
+	if outcome := runPlan(t, useEdgePools([]*Plan{NewPlan(493)})[0]); outcome.HasFailed() {
+		t.Error(outcome.Describe())
+	}
+}

@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -104,6 +105,42 @@ func TestRestoreCountsTheWholeBill(t *testing.T) {
 			s.requirePromises()
 		})
 	}
+}
+
+func TestRestoreCountsTheBytesOfCountersThatStickDuringTheHalt(t *testing.T) {
+	t.Parallel()
+	const stuckAt = 45 * second
+	world := newScenario(130 * time.Second)
+	world.Audience.PeakViewers = 200
+	world.Budget = scenario.Budget{Window: 10 * time.Minute, CapRatio: 1}
+	s := startSystem(t, world, engine.Options{})
+	var billedMicros int64
+	s.OnRecord = append(s.OnRecord, func(record history.Record) { billedMicros += record.Micros })
+	frozenBytes := map[topology.PopID]int64{}
+	s.OnPopReport = append(s.OnPopReport, func(report *telemetry.PopReport) bool {
+		if s.Cluster.Now() < stuckAt {
+			frozenBytes[report.Pop] = report.CumulativeBytes
+		}
+		report.CumulativeBytes = frozenBytes[report.Pop]
+		return true
+	})
+	s.RunUntil(-5 * second)
+	backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
+	s.scheduleFault(40*second, 60*second, (*cluster.Process).Kill, config.RoleLedger)
+	s.RunUntil(100 * second)
+	s.restoreAndResume(backups, config.RoleLedger)
+	expectedMicros := billedMicros
+	s.RunUntil(s.Cluster.Now() + 5*second)
+	status, hasRound := s.getLedger().GetWindowStatus(0)
+	if !hasRound {
+		t.Fatal("the ledger has built no round in the 5 s since the resume")
+	}
+	var violation error
+	if int64(status.Spent) < expectedMicros {
+		violation = fmt.Errorf("the ledger counts %d micro-dollars, and the bill is %d", status.Spent, expectedMicros)
+	}
+	require.ExpectedFailure(t, "counter_sticks_during_halt", violation)
+	require.NoError(t, s.Cluster.Close())
 }
 
 func TestRestoreOfABackupWithoutReadingsReportsTheClosedWindows(t *testing.T) {
