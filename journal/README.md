@@ -8,6 +8,7 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [Expiring credit](expiring-credit.md)
 - [Sessions that stop reporting](silent-sessions.md)
 - [Restores and rises of the costs under expiring credit](restore-with-credit.md)
+- [Review of the tests after the change to credit](credit-test-review.md)
 - [Pacing](pacing.md)
 - [Judging meter readings](meter-plausibility.md)
 - [Late logs as spend](cdn-logs.md)

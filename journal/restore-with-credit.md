@@ -5,6 +5,7 @@
 | Finding | Change | Before | After |
 |---|---|---|---|
 | A resume trusted a counter that stood still. | The receipt names the stuck PoPs, and the spend that their counters lack. | The bound was 0.50 of the bill. | It covers the bill. |
+| So did one that stuck after the last receipt. | The pop-agents report since when a counter has stood still. It counts as missing if its PoP has players at the resume. | The count was 0.56 of the bill. | It covers the bill. |
 | After the loss of the pop-agents, one increment from an earlier window counted as certain spend. | An increment across the window's start is only an upper bound. | 1.39 of the cap counted, and 0.48 billed | 0.92 billed |
 | The liabilities of the halt then stayed counted. | The counters since the pop-agents' restart replace them. | 0.910 billed | 0.926 |
 | Restored shards left their old slices reserved for 330 s. | A replaced account ends with the edges' longest credit. | Bitrate 0.50 | 0.78 |
@@ -21,5 +22,5 @@
 - Funding all that the edges need for 45 s before any other reserve kept 2,070 kbit/s under repeated kills, not 450. It cost more than one rung when all edges were lost across a window's end.
 
 **Tests that changed.** The model world now converts a foreign grant's times as an edge does, and dates credit by the seller's clock. The bound of the rate at each step
-holds only with `budget.reserve_worst_case`: by default, the floors of silent players exceeded it in some seeds. Without that setting, the same faults check the bill, and for modules the bound of the spend. A window of 5 minutes spends 0.95 of its cap, not 0.97, so its limit is 0.94. That
+holds only with `budget.reserve_worst_case`: by default, the floors of silent players exceeded it in some seeds. Without that setting, the same faults check the bill, and for modules both bounds ([review](credit-test-review.md)). A window of 5 minutes spends 0.95 of its cap, not 0.97, so its limit is 0.94. That
 under repeated kills is 0.9, not 0.95.

@@ -69,6 +69,10 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 		if slices.Contains(receipt.StuckPops, uint32(id)) {
 			until = min(until, receiptAt-checkpointDelay)
 		}
+		if stalledSince := clock.Millis(readings[id].Reading.GetStalledSinceMs()); stalledSince != 0 && isPopInUse(reported, pop) {
+			// The counter may have stuck after the receipt.
+			until = min(until, max(windowStart, stalledSince))
+		}
 		if until > windowStart || !m.model.Topology.Deployment.Pops[pop].Retired {
 			meteredUntil = min(meteredUntil, until)
 			from, cost := m.measureLastIncrement(pop, chain, now)
@@ -101,6 +105,11 @@ func (l *Ledger) rebuildAccounts(receipt *message.Receipt, isComplete bool, now 
 		ManifestPeak: &message.RecentPeak{FromMs: int64(now), Previous: manifestRate}, SettingsVersion: halted.terms.findVersionAt(recovered.roundAt),
 	}
 	return rebuilt
+}
+
+// isPopInUse reports whether any session of reported plays on pop.
+func isPopInUse(reported *message.Audience, pop topology.PopID) bool {
+	return slices.ContainsFunc(reported.Pops, func(use *message.PopUse) bool { return topology.PopID(use.Pop) == pop && use.UsedKbps > 0 })
 }
 
 // measureUngatedRate returns the spend rate between the last two known readings of each PoP without a gate.

@@ -47,6 +47,10 @@ func (b *meterBaseline) recordReading(windows topology.BudgetWindows, reading *m
 			// The new counter may pass the value of windowStart, which would hide the bytes before the restart.
 			restartedAtMs = last.MeteredAtMs
 		}
+		if continuesCounter(last, b.candidate) && last.CumulativeBytes == b.candidate.CumulativeBytes {
+			b.newest = proto.CloneOf(b.candidate)
+			b.newest.StalledSinceMs = cmp.Or(last.StalledSinceMs, last.MeteredAtMs)
+		}
 		b.newest = markRestart(b.newest, restartedAtMs)
 		b.windowStart = markRestart(b.windowStart, restartedAtMs)
 		b.first = cmp.Or(b.first, b.windowStart)

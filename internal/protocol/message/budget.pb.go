@@ -1247,8 +1247,10 @@ type MeterReading struct {
 	// restarted_at_ms is set only in window_baselines. It is the time of the pop-agent's last reading before the counter last
 	// fell, and may be later than metered_at_ms.
 	RestartedAtMs int64 `protobuf:"varint,50,opt,name=restarted_at_ms,json=restartedAtMs,proto3" json:"restarted_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// stalled_since_ms is set only in window_baselines. It is the time of the first reading with this value of the counter, or 0 in that one.
+	StalledSinceMs int64 `protobuf:"varint,51,opt,name=stalled_since_ms,json=stalledSinceMs,proto3" json:"stalled_since_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MeterReading) Reset() {
@@ -1319,6 +1321,13 @@ func (x *MeterReading) GetCapacityKbps() int64 {
 func (x *MeterReading) GetRestartedAtMs() int64 {
 	if x != nil {
 		return x.RestartedAtMs
+	}
+	return 0
+}
+
+func (x *MeterReading) GetStalledSinceMs() int64 {
+	if x != nil {
+		return x.StalledSinceMs
 	}
 	return 0
 }
@@ -1675,7 +1684,7 @@ const file_budget_proto_rawDesc = "" +
 	"\x05slice\x18\x02 \x01(\v2\f.steer.SliceR\x05slice\x12-\n" +
 	"\tallocated\x18\x03 \x01(\v2\x0f.steer.ScheduleR\tallocated\x12.\n" +
 	"\x13allocated_seat_rate\x18\x04 \x01(\x03R\x11allocatedSeatRate\x12.\n" +
-	"\barrivals\x18\x05 \x01(\v2\x12.steer.ArrivalSumsR\barrivals\"\xdd\x01\n" +
+	"\barrivals\x18\x05 \x01(\v2\x12.steer.ArrivalSumsR\barrivals\"\x87\x02\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +
 	"\rmetered_at_ms\x18\x02 \x01(\x03R\vmeteredAtMs\x12)\n" +
@@ -1683,7 +1692,8 @@ const file_budget_proto_rawDesc = "" +
 	"\vmeter_epoch\x18\x04 \x01(\x04R\n" +
 	"meterEpoch\x12#\n" +
 	"\rcapacity_kbps\x18\x14 \x01(\x03R\fcapacityKbps\x12&\n" +
-	"\x0frestarted_at_ms\x182 \x01(\x03R\rrestartedAtMs\"\xb8\x01\n" +
+	"\x0frestarted_at_ms\x182 \x01(\x03R\rrestartedAtMs\x12(\n" +
+	"\x10stalled_since_ms\x183 \x01(\x03R\x0estalledSinceMs\"\xb8\x01\n" +
 	"\rMeterReadings\x12/\n" +
 	"\breadings\x18\x01 \x03(\v2\x13.steer.MeterReadingR\breadings\x12>\n" +
 	"\x10window_baselines\x18( \x03(\v2\x13.steer.MeterReadingR\x0fwindowBaselines\x120\n" +

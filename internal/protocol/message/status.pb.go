@@ -1442,7 +1442,7 @@ type LedgerStatus struct {
 	DoubtfulMeterPops []uint32 `protobuf:"varint,50,rep,packed,name=doubtful_meter_pops,json=doubtfulMeterPops,proto3" json:"doubtful_meter_pops,omitempty"`
 	// uncontrolled_micros is what the sessions that take no directive cost in a whole window at their current rate.
 	UncontrolledMicros int64 `protobuf:"varint,11,opt,name=uncontrolled_micros,json=uncontrolledMicros,proto3" json:"uncontrolled_micros,omitempty"`
-	// is_cap_pending means that the cap was lowered in this window, and is below committed_micros.
+	// is_cap_pending means that the cap was lowered or a cost rose in this window, and that the cap is below committed_micros.
 	IsCapPending bool `protobuf:"varint,12,opt,name=is_cap_pending,json=isCapPending,proto3" json:"is_cap_pending,omitempty"`
 	// excess_micros is how far the meters have exceeded the cap of this window, or else of the previous one.
 	ExcessMicros int64 `protobuf:"varint,13,opt,name=excess_micros,json=excessMicros,proto3" json:"excess_micros,omitempty"`

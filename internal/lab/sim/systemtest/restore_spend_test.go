@@ -1,7 +1,6 @@
 package systemtest
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -131,16 +130,11 @@ func TestRestoreCountsTheBytesOfCountersThatStickDuringTheHalt(t *testing.T) {
 	s.restoreAndResume(backups, config.RoleLedger)
 	expectedMicros := billedMicros
 	s.RunUntil(s.Cluster.Now() + 5*second)
-	status, hasRound := s.getLedger().GetWindowStatus(0)
-	if !hasRound {
-		t.Fatal("the ledger has built no round in the 5 s since the resume")
+	status, _ := s.getLedger().GetWindowStatus(0)
+	if t.Logf("the ledger counts %d micro-dollars, and the bill is %d", status.Spent, expectedMicros); int64(status.Spent) < expectedMicros {
+		t.Error("the ledger counts less than the bill")
 	}
-	var violation error
-	if int64(status.Spent) < expectedMicros {
-		violation = fmt.Errorf("the ledger counts %d micro-dollars, and the bill is %d", status.Spent, expectedMicros)
-	}
-	require.ExpectedFailure(t, "counter_sticks_during_halt", violation)
-	require.NoError(t, s.Cluster.Close())
+	s.requirePromises()
 }
 
 func TestRestoreOfABackupWithoutReadingsReportsTheClosedWindows(t *testing.T) {
