@@ -74,9 +74,9 @@ These keep their old limits and miss them. The design changes none of those limi
 
 | Finding | Result |
 |---|---|
-| Random faults with channels, seed 187: the bound of the spend was 1% too low. | It no longer occurs; the change that ended it was not traced. Of seeds 0 to 399, only 368 fails: the rate exceeds its bound by 0.5% for 2 s, `rate_exceeds_liability`. |
+| Random faults with channels, seed 187: the bound of the spend was 1% too low. | That seed passes, but the failure moves with any change of the budget. On one build only seed 368 of 400 failed, with a rate 0.5% over its bound for 2 s. On the next only seed 541 of 600 did, with a spend under 0.1% over its bound. Not traced: `bounds_briefly_exceeded`. |
 | Fuzz seed 93 with pools: a restore undercounts. | The last slice went to a shard without a quorum, so no receipt has it, and the shard never installed it. The edges held less than the ledger counted. But a shard takes a newer slice of any age, so a message that arrived at the resume would be sold: `restore_omits_uncommitted_slice`. |
 | Fuzz seed 248 with pools: joiners wait. | It still occurs, and was not traced: `joiners_wait_after_restore_with_pool`. |
-| Fuzz seed 493 with pools: commitments exceed a lowered cap. | It no longer occurs, and is a regression test. The change that ended it was not traced. |
+| Fuzz seed 493 with pools: commitments exceed a lowered cap. | It passed on one build, and fails on the next: 4,662 of 4,550 micro-dollars in the next window. It passes with named edges. Not traced: `cap_cut_with_duplicated_pool_member`. |
 | A counter that sticks during a halt is trusted. | The ledger counted 0.56 of the bill. [Fixed](restore-with-credit.md). A counter is still trusted if its PoP has no reporting player at the resume, because an idle PoP looks the same. |
 | A rise of a price is not shown as pending. | Fixed, also for a higher rung and a removed gate. |

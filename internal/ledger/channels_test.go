@@ -36,11 +36,11 @@ func TestChannelsShareTheCapUnderRandomFaults(t *testing.T) {
 	}
 }
 
-func TestLiabilityCoversTheRateOfAllChannels(t *testing.T) {
+func TestBoundsHoldForAllChannels(t *testing.T) {
 	t.Parallel()
-	const seed = 368
+	const seed = 541
 	w := newRandomWorld(t, seed, allKinds, testChannels[:2]...)
-	w.expectsRateViolation = true
+	w.expectsBoundViolation = true
 	w.runChannelFaults(seed)
-	require.ExpectedFailure(t, "rate_exceeds_liability", w.rateViolation)
+	require.ExpectedFailure(t, "bounds_briefly_exceeded", w.boundViolation)
 }

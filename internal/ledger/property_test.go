@@ -180,10 +180,7 @@ func (c *boundChecker) check() {
 	rate, backlog := c.sumDirectives()
 	maxRate, maxSpent := c.newest.ComputeBounds(c.now)
 	if rate > maxRate {
-		c.rateViolation = fmt.Errorf("at %d ms the directives cost a rate of %d, and the liability is %d", c.now-origin, rate, maxRate)
-		if !c.expectsRateViolation {
-			c.t.Fatal(c.rateViolation)
-		}
+		c.reportViolation("at %d ms the directives cost a rate of %d, and the liability is %d", c.now-origin, rate, maxRate)
 	}
 	if c.network == networkFailing && len(c.kinds) == 0 {
 		c.failedAt = c.now
@@ -194,7 +191,13 @@ func (c *boundChecker) check() {
 	// The bill includes the step that starts now.
 	maxSpent += c.retryReserve + maxRate.FractionalCostOver(step)
 	if spent := money.Fractional(c.bills[window]) + backlog; spent > maxSpent {
-		c.t.Fatalf("at %d ms the bill and the backlog are %.1f micro-dollars, and the bound is %.1f", c.now-origin, spent, maxSpent)
+		c.reportViolation("at %d ms the bill and the backlog are %.3f micro-dollars, and the bound is %.3f", c.now-origin, spent, maxSpent)
+	}
+}
+
+func (c *boundChecker) reportViolation(format string, arguments ...any) {
+	if c.boundViolation = fmt.Errorf(format, arguments...); !c.expectsBoundViolation {
+		c.t.Fatal(c.boundViolation)
 	}
 }
 

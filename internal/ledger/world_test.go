@@ -151,9 +151,9 @@ type world struct {
 	tickLedger func(*testLedger)
 	// propose returns the path and rung that the edge asks the limiter for.
 	propose func(v *viewer) (topology.PopID, int)
-	// rateViolation is the last violation of the bound of the rate. It ends the test unless expectsRateViolation is set.
-	rateViolation        error
-	expectsRateViolation bool
+	// boundViolation is the last violation that a boundChecker has found. It ends the test unless expectsBoundViolation is set.
+	boundViolation        error
+	expectsBoundViolation bool
 }
 
 func newWorld(t testing.TB, options worldOptions) *world {
