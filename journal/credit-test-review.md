@@ -25,7 +25,7 @@ No test of a promise is gone without a successor. Most are renamed, or are rows 
 | Lowest spend, windows of 5 and 10 min | 0.97, or 0.98 and 0.983 in the test of the pacing | 0.94 | The same. The sort allows the measured value if it is recorded and the cap still binds. |
 | Lowest spend behind late meters | 0.97 | 0.95 | The same. |
 | Lowest spend under repeated kills of edges | 0.95 | 0.9 | The same. |
-| Bill after paused players without a gate return | At most the cap | So only with `reserve_worst_case`. By default the excess must be reported; the bills are 1.40 to 2.14 of the cap. | The bill of manifests can pass the cap if many departed viewers return. |
+| Bill after paused players without a gate return | At most the cap | So only with `reserve_worst_case`. By default the excess must be reported; the bills are 1.40 to 2.14 of the cap. | The bill of manifests can pass the cap if many departed viewers return, and the sort applies that to pauses. But see the [first case below](#reproductions-on-real-processes). |
 | Bounds at each step under random faults, with all kinds of players | Default settings | With `reserve_worst_case`; by default only the bill | Manifests are committed for the measured audience. |
 | Reloads in the rate of an ungated manifest | Default settings | With `reserve_worst_case` | Reloads are overhead, which the meters measure. |
 | A gate is removed, or an ungated PoP added, after an edge's restart | Accepted under the same cap | The test raises the cap until it is accepted: 1.15 times for standard players, 1 for modules. | The sort lets a rise be refused or pending. The test has gained a check of the bill. |
@@ -80,3 +80,13 @@ These keep their old limits and miss them. The design changes none of those limi
 | Fuzz seed 493 with pools: commitments exceed a lowered cap. | It passed on one build, and fails on the next: 4,662 of 4,550 micro-dollars in the next window. It passes with named edges. Not traced: `cap_cut_with_duplicated_pool_member`. |
 | A counter that sticks during a halt is trusted. | The ledger counted 0.56 of the bill. [Fixed](restore-with-credit.md). A counter is still trusted if its PoP has no reporting player at the resume, because an idle PoP looks the same. |
 | A rise of a price is not shown as pending. | Fixed, also for a higher rung and a removed gate. |
+
+## Reproductions on real processes
+
+Of the 25 reproductions of earlier budget bugs, 22 hold, in one run on an intermediate build. The review read these results and did not repeat them.
+
+| Case | Expected | Measured | Verdict |
+|---|---|---|---|
+| 100 passive players pause for 70 s, 100 others join, and the first resume. | A bill within the cap | 137%, and 145% on a later build; 58% with allowances | An open bug. The design excuses departed viewers that return, but says that the audience includes paused players. The ledger holds their earlier rate, and then lets the joiners fill it: `joiners_take_paused_manifests`. |
+| The only PoP has no meter, and the ledger changes its leader. | At least 80% of the cap spent | 57%, also without the change of leader; 80% with allowances | The bug of the change of leader is gone. The design counts a missing meter at the grants sold and sets no lower limit for it, but does not predict this loss. An open regression, not traced, and without a test. |
+| The next window's cap is a fiftieth of this one. | 200 of 200 admitted | 54, as with allowances | The design does not change the value: it admits by the present cap. An open bug and no regression. The manual states it as a rule, because a seat has no end. |

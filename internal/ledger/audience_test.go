@@ -85,13 +85,14 @@ func checkManifestPromise(t *testing.T, options worldOptions, run, checkBill fun
 }
 
 func TestPausedUngatedPlayersStayCharged(t *testing.T) {
-	checkManifestPromise(t, newUngatedOptions(player.Passive, 50, 6000), func(w *world) {
+	_, spendRatio := checkManifestPromise(t, newUngatedOptions(player.Passive, 50, 6000), func(w *world) {
 		w.replaceAudienceByPausing(4, 180)
 		w.sizeFactor = 1
 		w.runUntil(1140)
 	}, func(w *world) {
 		requireWithin(w.t, "spend ratio after the resumption", w.computeSpendRatio(18), 0.5, 1)
 	})
+	require.ExpectedFailure(t, "joiners_take_paused_manifests", checkRange("spend ratio", spendRatio, 0, 1))
 }
 
 func TestRepeatedKillsOfIdleEdgesReserveLittle(t *testing.T) {
