@@ -106,6 +106,37 @@ func TestRestoreCountsTheWholeBill(t *testing.T) {
 	}
 }
 
+func TestRestoreCountsTheBytesOfCountersThatStickDuringTheHalt(t *testing.T) {
+	t.Parallel()
+	const stuckAt = 45 * second
+	world := newScenario(130 * time.Second)
+	world.Audience.PeakViewers = 200
+	world.Budget = scenario.Budget{Window: 10 * time.Minute, CapRatio: 1}
+	s := startSystem(t, world, engine.Options{})
+	var billedMicros int64
+	s.OnRecord = append(s.OnRecord, func(record history.Record) { billedMicros += record.Micros })
+	frozenBytes := map[topology.PopID]int64{}
+	s.OnPopReport = append(s.OnPopReport, func(report *telemetry.PopReport) bool {
+		if s.Cluster.Now() < stuckAt {
+			frozenBytes[report.Pop] = report.CumulativeBytes
+		}
+		report.CumulativeBytes = frozenBytes[report.Pop]
+		return true
+	})
+	s.RunUntil(-5 * second)
+	backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
+	s.scheduleFault(40*second, 60*second, (*cluster.Process).Kill, config.RoleLedger)
+	s.RunUntil(100 * second)
+	s.restoreAndResume(backups, config.RoleLedger)
+	expectedMicros := billedMicros
+	s.RunUntil(s.Cluster.Now() + 5*second)
+	status, _ := s.getLedger().GetWindowStatus(0)
+	if t.Logf("the ledger counts %d micro-dollars, and the bill is %d", status.Spent, expectedMicros); int64(status.Spent) < expectedMicros {
+		t.Error("the ledger counts less than the bill")
+	}
+	s.requirePromises()
+}
+
 func TestRestoreOfABackupWithoutReadingsReportsTheClosedWindows(t *testing.T) {
 	t.Parallel()
 	world := newScenario(110 * time.Second)
