@@ -23,11 +23,38 @@ a site's loss at 4 million viewers. [budget.md](../docs/budget.md) describes wha
 
 All figures are from `steer sim`, seed 1 unless named. "Old" is cfb278e3, which has the budget of c799ea53. "New" is dfc4eb25.
 
-MATCH
+### Whole events
+
+| `match.yaml`, seed | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Refused joins | 0.03% | 0.03% | 0.00% | 0.04% | 0.03% |
+| Stalls, ppm: steer | 890 | 1,030 | 1,300 | 1,390 | 840 |
+| No steering | 2,940 | 2,890 | 3,910 | 3,060 | 2,810 |
+| QoE: steer | 2.135 | 2.129 | 2.123 | 2.115 | 2.101 |
+| No steering | 2.183 | 2.197 | 2.169 | 2.217 | 2.193 |
+| Highest bill / cap | 83% | 79% | 77% | 76% | 77% |
+
+With one gated provider, seed 1 stalls 610 ppm at a QoE of 2.13, and with gates everywhere 360 ppm at 2.28.
+
+Thirty events that nothing was tuned on (`steer generate --whole-event --seed 201 --count 30 --viewers 1500`, at 2b3b443c) stall 1,199 ppm against 2,010, at a QoE of 2.23 against 2.28. No bill exceeds 97% of the cap.
+Only 13 meet all three goals:
+
+| Goal that is missed | Events |
+|---|---|
+| A QoE at most 0.12 below no steering | 202 (0.18), 203 (0.60), 204 (0.38), 207 (0.21), 210 (0.18), 213 (0.22), 216 (0.19), 217 (0.29), 222 and 225 (just over 0.12), 223 (0.18), 228 (0.27), 229 (0.17) |
+| Under 0.5% of the joins refused | 203 (21%), 209 (10%), 229 (4%), 230 (1.1%). Each has an unannounced surge, but whether the refused joiners would have fitted was not checked. |
+| Fewer stalls | 203, 220 (161 against 145 ppm), 224 (512 against 385) |
+
+Event 203 was then fixed (see below), and meets all three. In the earlier events that were examined, the QoE gap came from manifests that leave money unspent.
 
 ### Share of a binding hourly cap that is spent
 
-HOURS
+| Scenario in `scenarios/budget` | Old | New |
+|---|---|---|
+| `modules-meter-2s`, `modules-meter-60s` | 99.3%, 98.6% | 96.9%, 96.4% |
+| `gates-meter-2s`, `gates-meter-60s` | 99.1%, 98.3% | 96.8%, 96.3% |
+| `short-sessions-modules` | 97.6% | 95.5% |
+| `short-sessions-gates` | 94.1%, with 60% of the joiners refused | 95.4%, with none |
 
 The 3 to 4% that is left is the outage reserve (up to 2.5%), and the tokens and last grants. A meter that is 60 s late costs another 0.5%, and short sessions 1.4%.
 
@@ -48,14 +75,33 @@ and the level at the fault's start, the falls are 10% and 13%. That rest is a ra
 
 `fifty-shards-cut-off` keeps the cap and raises nothing, but is the largest loss. Its audience doubles during the cut, and 45% of the joiners wait (13.5% stalls). The old edges reached the ledger directly, and refused none.
 
-After a site's loss at 4 million viewers (`scenarios/scale`, at ce-c2), the ledger has no election. A leader that reaches only its followers hands over: 0.013% stalls and no refusal, as with
+After a site's loss at 4 million viewers (`scenarios/scale`, measured at about 9c8b73e3), the ledger has no election. A leader that reaches only its followers hands over: 0.013% stalls and no refusal, as with
 one that is fully cut off (0.014%), against 25% refused before.
 
 ### The shipped scenarios, at 5,000 viewers
 
-SHIPPED
+| Scenario | Stalls, ppm: old | New | QoE: old | New | Worst 10 s, kbit/s: old | New |
+|---|---|---|---|---|---|---|
+| `steady` | 1 | 0 | 2.397 | 2.375 | 4331 | 4259 |
+| `kickoff` | 140 | 26 | 2.254 | 2.228 | 2966 | 2961 |
+| `provider-outage` | 5032 | 6886 | 1.992 | 1.930 | 2599 | 1951 |
+| `peering` | 53 | 100 | 2.347 | 2.321 | 4064 | 3924 |
+| `silent-brownout` | 95 | 109 | 2.295 | 2.278 | 3732 | 3664 |
+| `stale-controller` | 3 | 3 | 2.349 | 2.341 | 4132 | 4044 |
+| `budget-partition` | 114 | 124 | 1.885 | 1.812 | 2357 | 1821 |
+| `edge-churn` | 100 | 89 | 2.178 | 2.186 | 2138 | 2068 |
+| `field/budget-partition` | 144 | 156 | 1.541 | 1.295 | 973 | 365 |
+| `field/herd` | 150 | 152 | 2.214 | 2.199 | 2435 | 2388 |
+| `field/kickoff` | 123 | 110 | 2.130 | 2.099 | 2541 | 2355 |
+| `field/peering` | 523 | 544 | 2.191 | 2.170 | 2577 | 2509 |
+| `field/provider-outage` | 965 | 787 | 1.960 | 1.930 | 1567 | 1472 |
+| `field/real-traces` | 769 | 768 | 2.159 | 2.139 | 2459 | 2379 |
+| `field/silent-brownout` | 184 | 154 | 2.139 | 2.121 | 2244 | 2214 |
+| `field/stale-controller` | 461 | 425 | 2.146 | 2.140 | 2348 | 2324 |
+| `field/steady` | 168 | 134 | 2.236 | 2.222 | 2515 | 2478 |
 
-The windows are 5 or 10 minutes long, so the final reserve costs 2 to 3% of the bitrate.
+The windows are 5 or 10 minutes long, so the final reserve costs 1 to 3% of the bitrate. Both `budget-partition` scenarios lose more: a 5 min window cannot pay for a 5 min outage of the ledger, and in the field world
+all ceilings fall to the lowest rung.
 
 The ideal world's outages lost by an accident. The old pacer overshot at a cold start, which left a few viewers on the premium PoPs at low rungs. A PoP there divides its spare bandwidth by its viewers' mean bitrate,
 so it advertised 1,069 arrivals in place of 291. Keeping a viewer there on purpose would exploit that formula, so it is the known issue `idle-pop-admits-few`.

@@ -137,6 +137,17 @@ func (f *fixture) failSale(fault int) {
 	f.electLeader()
 }
 
+func TestDelayedSliceDoesNotReplaceALaterOne(t *testing.T) {
+	f := newFixture()
+	delayed := f.state.Slice
+	f.offer(f.buildSlice(spending.NewConstant(sliceRate/2), seatLimit))
+	f.sell()
+	f.offer(delayed)
+	if rate, _ := f.buy(); rate == 0 || rate > sliceRate/2 {
+		t.Errorf("the shard sells %d, expected 1 to %d", rate, sliceRate/2)
+	}
+}
+
 func TestEdgeThatGetsNoRepliesBuysOnce(t *testing.T) {
 	f := newFixture()
 	for range 10 {

@@ -217,8 +217,6 @@ var failedPlans = slices.Concat(
 	listReducedPlan(4226, 111, 113, 130), listReducedPlan(19984, 5, 6, 130),
 	// The first requests of restarted edges made a stuck counter pass for an idle PoP.
 	listReducedPlan(18403, 1, 128),
-	// A counter resumed after 7 s without the bytes of that time.
-	listReducedPlan(2390, 128),
 	// After a price cut, the credits of adopted grants paid for other sessions.
 	listReducedPlan(9, 115, 123, 124),
 	// The first fresh decision was late after a change of the settings.

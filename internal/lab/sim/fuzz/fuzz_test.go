@@ -17,17 +17,14 @@ func runPlan(t *testing.T, plan *Plan) *Outcome {
 	return outcome
 }
 
-// openSeeds show known issues, and have their own tests.
-var openSeeds = []uint64{247, 919, 949, 1886}
-
-// runCampaign fails the test for each of the seeds from 1 to seedCount that fails, except openSeeds.
+// runCampaign fails the test for each of the seeds from 1 to seedCount that fails, except OpenSeeds.
 func runCampaign(t *testing.T, seedCount uint64) *Summary {
 	t.Helper()
 	defer debug.SetGCPercent(debug.SetGCPercent(GCPercent))
 	summary, err := RunCampaign(t.Context(), Campaign{
-		FirstSeed: 1, SeedCount: seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 3 + len(openSeeds), Shrinks: true,
+		FirstSeed: 1, SeedCount: seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 3 + len(OpenSeeds), Shrinks: true,
 		OnFailure: func(outcome *Outcome) {
-			if !slices.Contains(openSeeds, outcome.Plan.Seed) {
+			if !slices.Contains(OpenSeeds, outcome.Plan.Seed) {
 				t.Error(outcome.Describe())
 			}
 		},

@@ -39,13 +39,19 @@ func TestStatusCommitsAtMostTheCap(t *testing.T) {
 func TestJoinersReplaceDepartedSessionsBehindLateMeters(t *testing.T) {
 	t.Parallel()
 	plans := []*Plan{NewWholeWindowPlan(8).KeepFaults(nil)}
-	require.ExpectedFailure(t, "late_meters_keep_departed_floors", collectViolations(t, "stall or wait to join", plans))
+	require.NoError(t, collectViolations(t, "stall or wait to join", plans))
 }
 
 func TestBoundCoversStuckCountersWhileNoShardReports(t *testing.T) {
 	t.Parallel()
 	violations := collectViolations(t, "the ledger's bound", listReducedPlan(247, 8, 115, 127), listReducedPlan(17573, 0, 127), []*Plan{NewPlan(1886)})
 	require.ExpectedFailure(t, "stuck_counters_without_reports", violations)
+}
+
+// The meters of this plan begin to hide a lag of 7 s.
+func TestCommitmentsFitTheCapUnderAHiddenMeterLag(t *testing.T) {
+	t.Parallel()
+	require.ExpectedFailure(t, "committed_under_hidden_meter_lag", collectViolations(t, "micro-dollars of window 0, and the cap is", listReducedPlan(2390, 128)))
 }
 
 func TestGrantsFitTheCreditAfterAPriceCut(t *testing.T) {

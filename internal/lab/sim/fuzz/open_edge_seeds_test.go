@@ -10,7 +10,7 @@ import (
 
 func TestPollsAtRandomEdgesRaiseNoCeilingWithoutTheLedger(t *testing.T) {
 	t.Parallel()
-	violations := collectViolations(t, "it had nothing from the ledger", listReducedPlan(17578, 124, 131),
+	violations := collectViolations(t, "it had nothing from the ledger", listReducedPlan(17578, 124, 131), listReducedPlan(1866, 111, 131),
 		listReducedPlan(42306, 111, 117, 130, 131), listReducedPlan(201436, 1, 2, 5, 8, 101, 106, 110, 114, 130, 131), listReducedPlan(205026, 3, 106, 131), []*Plan{NewPlan(919)})
 	require.ExpectedFailure(t, "raise-across-edges", violations)
 }

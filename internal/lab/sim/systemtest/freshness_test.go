@@ -96,7 +96,7 @@ func TestRestartOfAllNodesWithoutTelemetryKeepsTheCeilings(t *testing.T) {
 }
 
 // The edges' limits fall a little below the cost of their ceilings, which cannot rise again without a controller.
-func TestFallingAllowanceLowersStaleCeilingsOnlyAsFarAsNeeded(t *testing.T) {
+func TestFallingCreditLowersStaleCeilingsOnlyAsFarAsNeeded(t *testing.T) {
 	t.Parallel()
 	world := newScenario(70 * time.Second)
 	world.Budget.Window = 6 * time.Minute

@@ -50,7 +50,7 @@ func TestHazard03LedgersWhoseClocksAllJumpDoNotBlockLaterRounds(t *testing.T) {
 	s.requirePromises()
 }
 
-func TestHazard07ResumedEdgeDoesNotSpendTheAllowanceOfAdoptedSessionsAgain(t *testing.T) {
+func TestHazard07ResumedEdgeDoesNotSpendItsExpiredCredit(t *testing.T) {
 	t.Parallel()
 	world := newScenario(2 * time.Minute)
 	world.Budget.CapRatio = 0.4
