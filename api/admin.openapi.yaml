@@ -150,6 +150,10 @@ components:
           description: The cap of the next window.
           format: double
           type: number
+        overhead_dollars:
+          description: "Reserved beside committed_dollars: a forecast of what players will spend in this window without a seat or credit."
+          format: double
+          type: number
         spent_dollars:
           description: Metered, plus a bound for what the meters have not reported yet.
           format: double
@@ -289,6 +293,13 @@ components:
         comparison:
           $ref: "#/components/schemas/Comparison"
           description: Present in the modes canary and shadow.
+        contracts:
+          description: The providers with a commitment or a minimum share.
+          items:
+            $ref: "#/components/schemas/Contract"
+          type:
+            - array
+            - "null"
         earlier_comparisons:
           description: Those of earlier modes and canary shares, newest first.
           items:
@@ -315,12 +326,15 @@ components:
             - array
             - "null"
         late_audiences:
-          description: By provider, for 15 minutes after its last late log.
+          description: By provider, until its next late log is a minute overdue.
           items:
             $ref: "#/components/schemas/LateAudience"
           type:
             - array
             - "null"
+        may_be_superseded:
+          description: No edge, aggregator or pop-agent reports to the source or its peers. The settings, mode, freeze, caps and overrides are their last ones, and may not be in force.
+          type: boolean
         mode:
           type: string
         moves:
@@ -415,6 +429,17 @@ components:
           description: Is higher after each change of mode or share.
           format: int64
           type: integer
+        edge_coverage:
+          description: The mean share of the edges that reported during the period.
+          format: double
+          type: number
+        figures:
+          description: Absent in a period of an earlier release.
+          items:
+            $ref: "#/components/schemas/Figure"
+          type:
+            - array
+            - "null"
         is_finished:
           type: boolean
         mode:
@@ -437,6 +462,47 @@ components:
         - is_finished
         - steered
         - unsteered
+      type: object
+    Contract:
+      additionalProperties: false
+      properties:
+        commitment_gb:
+          format: double
+          type: number
+        current_share:
+          description: Its part of the present bitrate of the viewers that report.
+          format: double
+          type: number
+        min_share:
+          format: double
+          type: number
+        month_gb:
+          description: What the meters and logs show so far.
+          format: double
+          type: number
+        month_share:
+          description: The provider's part of all providers' bytes.
+          format: double
+          type: number
+        month_start:
+          format: date-time
+          type: string
+        provider:
+          type: string
+        yields_to:
+          description: Present while both shares stay below min_share. headroom includes the capacity and max_rate_kbps.
+          enum:
+            - health
+            - override
+            - cap
+            - headroom
+          type: string
+      required:
+        - provider
+        - month_start
+        - month_gb
+        - month_share
+        - current_share
       type: object
     Coverage:
       additionalProperties: false
@@ -708,6 +774,24 @@ components:
           format: uri
           type: string
       type: object
+    Estimate:
+      additionalProperties: false
+      properties:
+        coverage:
+          description: The share of the viewer time that edges saw for which the figure was reported.
+          format: double
+          type: number
+        interval:
+          $ref: "#/components/schemas/Interval"
+          description: Absent with under 30 sessions.
+        session_count:
+          description: The distinct sessions that reported the figure, with a standard deviation of 3%.
+          format: int64
+          type: integer
+      required:
+        - session_count
+        - coverage
+      type: object
     Explanation:
       additionalProperties: false
       properties:
@@ -733,12 +817,51 @@ components:
           format: int32
           minimum: 0
           type: integer
+        shared_ceilings:
+          description: On a PoP with shared playlists, these bind the players without the module, whatever the decisions say.
+          items:
+            $ref: "#/components/schemas/SharedCeiling"
+          type:
+            - array
+            - "null"
       required:
         - cohort
         - shard
         - device_max_kbps
         - renewed_at
         - decisions
+      type: object
+    Figure:
+      additionalProperties: false
+      properties:
+        conclusion:
+          description: How the steered arm differs.
+          enum:
+            - lower
+            - higher
+            - none
+          type: string
+        difference:
+          $ref: "#/components/schemas/Interval"
+          description: Steered minus unsteered. Absent unless both have an interval.
+        name:
+          enum:
+            - stall_ratio
+            - mean_bitrate_kbps
+            - dollars_per_viewer_hour
+          type: string
+        reason:
+          description: Why there is no conclusion.
+          type: string
+        steered:
+          $ref: "#/components/schemas/Estimate"
+        unsteered:
+          $ref: "#/components/schemas/Estimate"
+      required:
+        - name
+        - steered
+        - unsteered
+        - conclusion
       type: object
     FilesRequest:
       additionalProperties: false
@@ -1056,6 +1179,55 @@ components:
         - observed_seconds
         - entries
       type: object
+    Interval:
+      additionalProperties: false
+      properties:
+        high:
+          format: double
+          type: number
+        low:
+          format: double
+          type: number
+        value:
+          format: double
+          type: number
+      required:
+        - value
+        - low
+        - high
+      type: object
+    Invoice:
+      additionalProperties: false
+      properties:
+        dollars:
+          description: The sum of the lines, rounded to the cent.
+          format: double
+          type: number
+        lines:
+          items:
+            $ref: "#/components/schemas/Line"
+          type: array
+        month_end:
+          format: date-time
+          type: string
+        month_start:
+          format: date-time
+          type: string
+        provider:
+          type: string
+        settings_version:
+          description: "The version whose contract applies: the last of the month, or the oldest that is retained."
+          format: int64
+          minimum: 0
+          type: integer
+      required:
+        - provider
+        - month_start
+        - month_end
+        - settings_version
+        - lines
+        - dollars
+      type: object
     LateAudience:
       additionalProperties: false
       properties:
@@ -1101,6 +1273,28 @@ components:
         - sample_count
         - error_share
       type: object
+    Line:
+      additionalProperties: false
+      properties:
+        dollars:
+          format: double
+          type: number
+        item:
+          type: string
+        quantity:
+          format: double
+          type: number
+        unit:
+          enum:
+            - GB
+            - requests
+          type: string
+      required:
+        - item
+        - quantity
+        - unit
+        - dollars
+      type: object
     Member:
       additionalProperties: false
       properties:
@@ -1125,6 +1319,26 @@ components:
       required:
         - name
         - since
+      type: object
+    MinuteFile:
+      additionalProperties: false
+      properties:
+        file:
+          contentEncoding: base64
+          description: The content of the minute's file. steer export converts it.
+          type: string
+      required:
+        - file
+      type: object
+    MinuteIndex:
+      additionalProperties: false
+      properties:
+        index:
+          contentEncoding: base64
+          description: A MinuteIndex message of proto/experience.proto.
+          type: string
+      required:
+        - index
       type: object
     ModeRequest:
       additionalProperties: false
@@ -1377,11 +1591,11 @@ components:
       additionalProperties: false
       properties:
         bitrate_viewer_hours:
-          description: The part of viewer_hours with a reported bitrate, which is the sample size of the figures below.
+          description: The part of viewer_hours with a reported bitrate, on which the figures below rest.
           format: double
           type: number
         dollars_per_viewer_hour:
-          description: Absent without mean_bitrate_kbps.
+          description: Bitrate x price. Absent without mean_bitrate_kbps.
           format: double
           type: number
         mean_bitrate_kbps:
@@ -1392,10 +1606,10 @@ components:
           format: double
           type: number
         stall_ratio:
+          description: Of the players that report stalls. A wait to start counts from 2 s after the join.
           format: double
           type: number
         viewer_hours:
-          description: The sample size of stall_ratio.
           format: double
           type: number
       required:
@@ -1545,6 +1759,10 @@ components:
         coverage:
           $ref: "#/components/schemas/Coverage"
           description: Of the figures about viewers. Its sources are edges.
+        cumulative_bytes:
+          description: The value of that reading.
+          format: int64
+          type: integer
         departures_per_second:
           description: Viewers that move or fail over to another PoP.
           format: double
@@ -1583,10 +1801,18 @@ components:
           description: Absent if the deployment declares the PoP's capacity, since such a PoP reports no load.
           format: int64
           type: integer
+        logged_at:
+          description: The time of the newest log line that a running edge has got.
+          format: date-time
+          type: string
         mean_bitrate_kbps:
           description: Of the playing viewers that report a bitrate. Absent if there is none.
           format: double
           type: number
+        metered_at:
+          description: The time of the newest meter reading that the PoP's pop-agent has got.
+          format: date-time
+          type: string
         missing_count:
           description: Further viewers that recently fell silent together, and may be watching without an edge. An estimate for a PoP.
           format: int64
@@ -1839,6 +2065,46 @@ components:
         - replicas
         - current_replicas
         - aggregators
+      type: object
+    SharedCeiling:
+      additionalProperties: false
+      properties:
+        channel:
+          type: string
+        effective_at:
+          description: It applies to the segments that are published from this time on.
+          format: date-time
+          type: string
+        epoch:
+          format: int64
+          minimum: 0
+          type: integer
+        is_limited:
+          description: An operator's limit lowers a rung. Otherwise the money, the PoP's capacity or the pace of raises binds.
+          type: boolean
+        pop:
+          type: string
+        rungs_kbps:
+          description: The rung of each group.
+          items:
+            format: int32
+            minimum: 0
+            type: integer
+          type:
+            - array
+            - "null"
+        sequence:
+          format: int64
+          minimum: 0
+          type: integer
+      required:
+        - pop
+        - channel
+        - epoch
+        - sequence
+        - effective_at
+        - rungs_kbps
+        - is_limited
       type: object
     SpendRow:
       additionalProperties: false
@@ -2230,6 +2496,90 @@ paths:
         - read-only: []
         - admin: []
       summary: List the incidents of the last 7 days
+  /v1/invoices:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getInvoices
+      parameters:
+        - description: The calendar month in which it starts, such as 2030-06. The default is each provider's current one.
+          explode: false
+          in: query
+          name: month
+          schema:
+            description: The calendar month in which it starts, such as 2030-06. The default is each provider's current one.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                items:
+                  $ref: "#/components/schemas/Invoice"
+                type:
+                  - array
+                  - "null"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: Get the providers' invoices of a billing month
+  /v1/minutes:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getMinutes
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/MinuteIndex"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: List the recorded minutes, for steer export
+  /v1/minutes/file:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getMinute
+      parameters:
+        - description: The Unix time of the minute's start.
+          explode: false
+          in: query
+          name: start_ms
+          schema:
+            description: The Unix time of the minute's start.
+            format: int64
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/MinuteFile"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - read-only: []
+        - admin: []
+      summary: Get the record of a minute, for steer export
   /v1/mode:
     put:
       description: Served by the roles [ledger].
@@ -2468,6 +2818,55 @@ paths:
       security:
         - node-api: []
       summary: List the ledgers in one node's settings
+  /v1/node/minutes:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getNodeMinutes
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/MinuteIndex"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - node-api: []
+      summary: List one ledger's recorded minutes
+  /v1/node/minutes/file:
+    get:
+      description: Served by the roles [ledger].
+      operationId: getNodeMinute
+      parameters:
+        - description: The Unix time of the minute's start.
+          explode: false
+          in: query
+          name: start_ms
+          schema:
+            description: The Unix time of the minute's start.
+            format: int64
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/MinuteFile"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - node-api: []
+      summary: Get one ledger's record of a minute
   /v1/node/resume:
     post:
       description: Served by the roles [controller].

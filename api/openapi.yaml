@@ -54,7 +54,7 @@ paths:
       description: >-
         The player sends reports as text messages of at most 4,096 bytes, each "NUMBER SEQUENCE ELAPSED PATHWAY CMCD". The edge
         sends a SteeringManifest with X-SEQUENCE, X-REPORT and X-DEADLINE-MS when the directive changes or needs renewal.
-        docs/connections.md has the protocol.
+        websocket.md has the protocol.
       parameters:
         - $ref: "#/components/parameters/OptionalToken"
         - $ref: "#/components/parameters/State"
@@ -426,7 +426,7 @@ components:
         X-PREVIOUS:
           type: string
           description: >-
-            The pathway from which a module player was just moved, if its floor pays for that, as for any standard PoP. If neither the new one nor an edge answers, the player may go on
+            The pathway from which a module player was just moved. If neither the new one nor an edge answers, the player may go on
             there at the grant's last step, until 15 s after its last download.
         X-MODE:
           type: string
@@ -470,6 +470,7 @@ components:
         pathways: {type: array, items: {type: string}, description: The first PATHWAY-PRIORITY. The manifest of a passive player may list no other PoP.}
         manifest_kbps: {type: integer, description: The highest BANDWIDTH that the manifest may list.}
         media_expires_at_ms: {type: integer, description: The latest expiry of the signed URLs at a provider without a gate.}
+        arm: {type: string, enum: [steered, unsteered], description: "The session's side of a canary, until the mode or share changes."}
     LogRecord:
       type: object
       description: Other members are ignored. A number may be written as a string.
@@ -517,6 +518,7 @@ components:
             Makes the report an offer, which stands this long or until a later one takes effect. Without it, the report covers
             the windows that start from 4 s after at_ms until the next report does.
         cumulative_bytes: {type: integer, minimum: 0, description: The billing meter.}
+        cumulative_requests: {type: integer, minimum: 0, description: The requests on the same meter. A provider with a fee per request needs it.}
         meter_epoch: {type: integer, minimum: 0, description: Changes when the meter restarts from 0.}
         metered_at_ms: {type: integer, description: The time of a delayed meter's reading. The default is at_ms.}
         use_standby: {type: boolean, description: The standby admits viewers instead of the pop-agent. The same in every copy and retry of a report.}

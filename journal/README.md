@@ -6,9 +6,16 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 ## Budget
 
 - [Expiring credit](expiring-credit.md)
+- [What counts as committed](committed-spend.md)
 - [Sessions that stop reporting](silent-sessions.md)
 - [Restores and rises of the costs under expiring credit](restore-with-credit.md)
 - [Review of the tests after the change to credit](credit-test-review.md)
+- [Review of the tests after the work on stalls and generations](test-review-stalls-and-generations.md)
+- [Review of the tests and known issues after the last fixes](test-review-last-fixes.md)
+- [The tops of manifests](manifest-tops.md)
+- [Unseen load, and surges without a gate](unseen-load.md)
+- [The price of a floor](floor-price.md)
+- [Outages of the ledger](ledger-outage.md)
 - [Pacing](pacing.md)
 - [Judging meter readings](meter-plausibility.md)
 - [Late logs as spend](cdn-logs.md)
@@ -32,6 +39,7 @@ These describe the allowances, per-edge accounts and floor reservations that exp
 - [Rival policies and tuning](baseline-policies.md)
 - [Where the controller's bitrate goes](bitrate-and-placement.md)
 - [The causes of the remaining stalls](stall-causes.md)
+- [Cutting the stalls of stock players](stall-reduction.md)
 - [How long a dead PoP stays banned](bans.md)
 - [The upper bound on QoE](qoe-bound.md)
 - [The gap to the bound](qoe-gap.md)
@@ -42,6 +50,7 @@ These describe the allowances, per-edge accounts and floor reservations that exp
 
 - [Headroom escrow](headroom-escrow.md)
 - [Who owns a declared headroom](declared-headroom.md)
+- [The loss of a site during a provider's outage](site-in-outage.md)
 - [When a gate's arrival counts](arrival-time.md)
 
 ## Time
@@ -54,10 +63,12 @@ These describe the allowances, per-edge accounts and floor reservations that exp
 
 - [Replica recovery](replica-recovery.md)
 - [A leader's death](leader-failover.md)
+- [A leader that reaches too few clients](leader-isolation.md)
 - [Syncs outside the core](background-syncs.md)
 - [Placement of shards and aggregators](placement.md)
 - [The audit log](audit-log.md)
 - [Whose data is this?](store-identity.md)
+- [Witnesses, histories and generations](generations.md)
 - [Restoring the ledger](restore.md); its money is that of the deleted budget design
 
 ## Edges and transport
@@ -75,6 +86,7 @@ These describe the allowances, per-edge accounts and floor reservations that exp
 
 - [The browser module and the testbed](player-module.md)
 - [Each fix of the module on each player](player-matrix.md)
+- [A progress timeout for players without the module](stock-player-timeouts.md)
 - [What was tried for the open issues of players and gates](open-player-issues.md)
 - [The gate](gate.md)
 - [Channels](channels.md)
@@ -82,14 +94,20 @@ These describe the allowances, per-edge accounts and floor reservations that exp
 - [URL signing](url-signing.md)
 - [Shared playlists](shared-playlists.md)
 - [Reading and identifying log lines](log-lines.md)
+- [Checking a provider's set-up](check-provider.md)
+- [Starting viewers while no edge answers](backend-fallback.md)
 
 ## Operation
 
 - [Overrides, the freeze and the steering modes](operator-controls.md)
 - [Changes that do not undo each other](concurrent-changes.md)
+- [A drain that stopped half-way](bugs/drain-stops-half-way.md)
 - [Status, findings and explain](status-and-explain.md)
 - [Which evidence may name a cause](diagnosis-evidence.md)
 - [Incidents and the timeline](incidents.md)
+- [Confidence intervals for a canary](canary-intervals.md)
+- [The record of an event](export.md)
+- [Contracts](contracts.md)
 - [What a rolling restart costs](rolling-restart.md)
 - [The loss of a site](site-loss.md)
 

@@ -34,3 +34,13 @@ measured a slow real disk.
   with that error. Such a disk counts as damaged, which recovery already allows for.
 
 A core still waits for a sync at its start, before it restarts for new settings, and when it sets aside an abandoned history.
+
+## Figures at 977fe45 or earlier
+
+These ran on a busy 32-core AMD EPYC machine with ext4.
+
+| Figure | Value | Method |
+|---|---|---|
+| Commit of 3 KB in each of 50 groups | 2.8 ms median, 23 ms p99, 60 ms maximum | `go test ./internal/storage/replica -run - -bench CommitRound -benchtime 1000x` |
+| From a leader's death to its successor's first commit, at 80 ms round trip | 600 ms median, 670 ms maximum | `go test ./internal/storage/replica -run Failover -v`, virtual time, 100 seeds |
+| Over a virtual day with 1 KB entries | at most 30 entries in memory and 1.2 MB of `raft.log` | `go test ./internal/storage/replica -run Bounded -v -hours 24` |

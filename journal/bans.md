@@ -21,6 +21,8 @@ post of an idle CDN invalid, so the edges ignore those lines.
 | Before | Not in 80 s | Throughout, by 50% |
 | Without probes | After 30 s | Throughout, by 40% |
 | With probes | After 25 s | For 15 s |
+| At 44b76510, without probes | After 20 to 25 s | Throughout, by 40% |
+| At 44b76510, with probes | After 20 to 25 s | For 5 to 10 s |
 
 ## Evacuees before joiners
 

@@ -62,3 +62,9 @@ processes, 8,000 cohorts, 140 declared PoPs, and 2 million relayed reports a sec
 
 Aggregators know no channel and rose by as much as the edges, so most of the difference is the machine's load.
 Two more pairs of runs gave 1.05 and 1.00 times the processor time, and 0.84 and 1.11 times the memory.
+
+## What 200 channels cost
+
+A channel adds no cohort and no lease, so only edges do work for it. `go test ./api -run '^$' -bench Channels -benchtime 2x` relays the reports of 4 million
+viewers to a cluster of real processes. In three runs on a shared Intel Xeon virtual machine, 200 channels with a Zipf audience took 1.00 to 1.13 times the processor
+time of one channel, summed over all roles, and 0.84 to 1.11 times the memory.

@@ -169,3 +169,30 @@ each request and each second in which ceilings end. Rounds of 4.5 to 8.5 MB exce
 
 A round now has one release for each dead edge, and an edge drops what an allowance acknowledges. Only unit tests show the fix. A simulation with 300 edges and 600,000 viewers collapsed neither before nor after it.
 The run also had 24 million failed requests, reconnections of up to 184 s and a generator 67 s behind. That traffic and the refused joins may have saturated the tunnels, but we have not shown it.
+
+## One message and one storm, as measured at f541d14
+
+`BenchmarkCost`, on loopback, with the servers on four cores. Times are above those of idle servers. The table has the ranges of three alternating runs (f541d14).
+
+| Server | Process µs | Machine µs | KiB per connection | p99 ms |
+|---|---|---|---|---|
+| WebSocket report | 18 to 23 | 19 to 24 | 8.4 to 9.7 | 12 to 13 |
+| HTTPS poll | 30 to 33 | 31 to 34 | 8.8 to 9.8 | 15 to 16 |
+| HTTPS poll, release 977fe45 | 57 to 65 | 59 to 66 | 31 to 32 | 13 to 37 |
+| nginx, one static reply | 35 to 40 | 36 to 41 | 14.7 | 4 to 8 |
+
+The benchmark's incident moves nine players in ten, so 0.4 directives follow each WebSocket report. The kernel and TLS take about two thirds of an edge's time,
+and steering an eighth.
+
+`BenchmarkRecovery`: two edges share one core behind the shipped balancer, and 24,000 polling players keep it about 40% busy. The table has the seconds
+until 99% of polls are answered again, in one to three runs (f541d14).
+
+| Event | Players' timeout | ECDSA | RSA-2048 |
+|---|---|---|---|
+| A pause of 3 s | 4 or 10 s | under 1 | under 1 |
+| A pause of 3 s | 1 s | 11 to 15 | 51 |
+| A minute of polls at 5 times the rate | 1 s or more | under 1 | under 1 |
+| A restart | 1 to 10 s | 12 to 15 | 43 to 46 |
+
+A pause beyond the players' timeout costs as much as a restart, because every player needs a new handshake. These players had no session ticket. One with a ticket needs no signature at any edge,
+so RSA then costs as much as ECDSA. A player whose handshake timed out has used its ticket, so use an ECDSA certificate.

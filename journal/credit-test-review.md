@@ -59,7 +59,7 @@ Three changes follow from the protocol, and from no sentence of the design. They
 | Overhead charges in 120 s | At most 4 | The same, after the test has filled the pool | Both run. Without the fill it is 5: `short_first_overhead_charge`. |
 | Ledgers and edges are lost together | A binding cap | `cap_ratio: 5` | Both run. Under the binding cap nobody joins, as before the change: `seats_lost_with_edges`. |
 | A viewer joins without controllers and ledgers, on real processes | 8 s or more into the outage | At any time | Not restored, because it failed in one run of two. `few_seats_without_shards` asserts the count of joins instead. |
-| Lowest bitrate under repeated kills | 1,200 kbit/s in each of 8 seeds | One expected failure for the lowest of all | Not restored. A regression of the 6 seeds that pass would go unnoticed. |
+| Lowest bitrate under repeated kills | 1,200 kbit/s in each of 8 seeds | One expected failure for the lowest of all | Restored, and passes in each seed. |
 
 ## Promises that became expected failures
 

@@ -32,6 +32,10 @@ A suspicion that had to keep its full strength for 8 s still missed one seed of 
 That made a false finding of peering, for an ISP whose viewers had all moved to one provider and congested it. Requiring 3 severe seconds of every link removed it, and also
 1 or 2 of 15 true ISPs, whose viewers leave sooner. It now applies only in congestion.
 
+A pool at first had one vote, so the failed ISPs still held about half of the votes. In `peering.yaml` at 4,000 viewers, the typical share on one provider was 0.2
+although about 20 of its 25 links had no troubled viewer. That cancelled the excess there, and a fault of the last mile was missed, or blamed on the other provider's peering.
+Each link of a pool now has a vote. Replayed on the same reports, the typical share is 0 and the fault has a finding after 13 s. Two other seeds and `mixed.yaml` keep their findings.
+
 ## Blaming a PoP
 
 Healthy PoPs turned critical for 2 to 19 s in runs of large segments, also at 100,000 viewers, so a larger sample is no cure. The PoP's reported load contradicts such an estimate, but many

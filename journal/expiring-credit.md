@@ -104,7 +104,7 @@ The windows are 5 or 10 minutes long, so the final reserve costs 1 to 3% of the 
 all ceilings fall to the lowest rung.
 
 The ideal world's outages lost by an accident. The old pacer overshot at a cold start, which left a few viewers on the premium PoPs at low rungs. A PoP there divides its spare bandwidth by its viewers' mean bitrate,
-so it advertised 1,069 arrivals in place of 291. Keeping a viewer there on purpose would exploit that formula, so it is the known issue `idle-pop-admits-few`.
+so it advertised 1,069 arrivals in place of 291. Keeping a viewer there on purpose would exploit that formula, so it is [a limit](qoe-gap.md#an-idle-pop-that-advertises-only-a-count).
 
 ### Size
 

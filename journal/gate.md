@@ -157,3 +157,19 @@ About 4% of the changes needed the third segment. Two are out of reach. An HLS p
 fewer would keep it from refilling its buffer. CMSD arrives with one segment, and Shaka Player acts on it up to 2 s later.
 
 The gate and `player.TokenBucket` now share `internal/base/tokenbucket`, which has neither the topology nor a clock.
+
+## Measurements before the HEAD requests
+
+These are from loopback on a busy 32-thread Xeon virtual machine (1e18366, 86cc924, 73807ff), before the gate sent a `HEAD` for each request. After `npm --prefix web ci`, run them with
+`go test -tags browser ./internal/gate/platformtest ./internal/lab/demo -run '^$' -bench 'Latency|Delay|Worker'`; the tests of those packages log the rest.
+
+| | nginx | Worker |
+|---|---|---|
+| Time for a segment | 0.1 ms more at the median and 0.2 to 0.5 ms more at p99, with 10,000 sessions | 2.2 ms in all |
+| From an edge's cut to the gate | 50 ms at p99, which is the edge's tick; in force about 20 ms later | The next poll with a cookie; otherwise up to 30 s and a segment, or `player.directive_hold` for a module |
+| Grant requests per playing session | None if the player polls; otherwise one per 30 s | None with a cookie; otherwise one per 30 s, and for a module one per 4 to 10 s |
+| A greedy client's bytes, as a share of its grant | 0.98 to 1.00 | 1.00 |
+
+An arrival adds an admission request on nginx, and up to one request per edge to find the session.
+
+Of Cloudflare's limits, the Worker uses 1.3 of 3 MB compressed, 3 of 50 subrequests, and with 300 sessions 8 of 128 MB (899c99a). Its CPU time was not measured, and an isolate's first request starts the module, so use the paid plan.

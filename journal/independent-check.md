@@ -507,3 +507,17 @@ A model that had written none of them compared each with the test that it replac
 | `582c8292` | Statuses are delivered during the removal of dead former hosts | Stricter. All assertions stay, and a premature completion of a removal can now reach the ledgers. |
 | `ccc1574f` | Seed 19470 is an expected failure again | The plan and the oracle are unchanged, and any other violation still fails the test. It records a regression, which the default of `reload_kbps` caused; it is no fix. |
 | `a4bc0d08` | A stale cohort's joiner may get a premium PoP while overrides exclude all standard ones | Too lenient: an override that the cluster had refused excused it too. An override now counts only if it was acknowledged, or is in a ledger's log. `StaleJoinerGetsAPremiumPathAfterARefusedOverride` alters a record in that way. |
+
+## The record check of 45f64ed7
+
+An independent harness ran real processes under load, with restores, wrong clocks, pools and real gates, on idle cores. Its negative control billed 146% of the cap, and was detected.
+
+| Check | Violations / cases |
+|---|---|
+| The bill, and committed spend | 0 / 49 windows, some partial; 0 / 1,463 |
+| Headroom: by count, by bitrate, and at real gates | 0 / 19,335; 0 / 8,078; 0 / 110 |
+| Replay and the audit log | 0 / 29,428 |
+| A raise on stale telemetry, or without the ledger | 0 / 9,261; 0 / 4,497 |
+| **A cut by several rungs on stale telemetry** | **4 / 6,645,** all under a tight cap with windows of 3 minutes (`grant-without-a-reduced-step`). It was 28 / 11,402 at 44b76510, with other seeds. |
+
+Clients cannot see an edge's applied sequence, so fencing was checked only through the audit logs and the decisions that the API shows.

@@ -37,3 +37,19 @@ Measured on a 32-core AMD EPYC machine that was running other jobs.
 | Look-up of a decision in a day of audit log | 38 ms; 119 ms if it is a day old | `go test ./internal/admin/explain -run - -bench ReadDay` |
 | Stall ratio with a rolling restart of every node, over that without, behind a load balancer | 0.92 ± 0.14 during an incident, and 1.26 ± 0.22 with none (standard errors). A run has about one stalled viewer-second, so neither figure resolves 10%. Without a load balancer, a restart adds about 36 viewer-seconds. | The first 200 pairs of seeds of [`TestRollingRestartAdds…OverManySeeds`](../docs/testing.md), with 200,000 viewers in virtual time |
 | Dashboard load at 8,000 cohorts and 140 PoPs | 0.17 s and 0.24 s in two runs | `go test -tags browser ./internal/admin -run Dashboard -v` |
+
+## Halving the manual
+
+The manual had grown to 47,600 words. A model that played a new operator needed 15 pages and 26,000 words to reach a steered stream on an ordinary CDN, and found no single sequence of commands.
+
+| Option | Result |
+|---|---|
+| Tighter sentences | Not used. Each change had already had to shorten its page, and many sentences were hard to read. |
+| A quick start by hand, which the first decision above had rejected | About 620 words. Running it literally found a panic of `steer init` on the output of `steer channel`, a cache directory that Debian's nginx cannot create, and a redirect that browsers could not follow. |
+| Internals in package comments | Most of the gain. The text moved nearly verbatim, so the repository did not shrink by it. The manual's test does not check those comments. |
+| Accounts of past runs in the journal, and pointers to `--help` and OpenAPI | The rest, with facts that stood on several pages. |
+| Generating the reference from the structs | Not built: a page needs the reasons and limits, which the structs' comments lack. A test instead requires that a page names every key of the deployment and scenario files. |
+
+That left 26,400 words, of which the goal was 25,000. About 13,000 words had moved to package comments and the journal.
+
+A second pass reached 24,900. The WebSocket protocol moved to `api/`, and the testbed's method to that tool, about 580 words together. The rest were facts that stood twice, one example of output, and shorter sentences.

@@ -106,7 +106,7 @@ never restarted), and 22,021 against 8,792 (at a load average of 160). The goal,
 
 The runs with steer between these changes, in order, as ppm and kbit/s: 1,145 and 2,339; 2,270 and 2,494; 7,998 and 2,494; 2,187 and 2,566; 564 and 2,527;
 2,249 and 2,595; 2,313 and 2,558; 750 and 2,500; 812 and 2,493; 311 and 2,563. The capacity estimate changed during them too. The final three are in
-[docs/players.md](../docs/players.md#the-testbed).
+[tools/testbed](../tools/testbed/README.md).
 
 ## Where the bitrate goes
 

@@ -34,6 +34,22 @@ No check of a promise found a violation. The target was 0.98 to 1.02 of the earl
 The dip to 0.83 looked like new edges without credit. But the modules' ceilings held, and only what the gates served fell: the former edge took the missing polls for an outage, and its cut was the newer grant.
 Dating such a cut by the last report would also order it, but the time of issue has other uses in the gate and the oracle.
 
+### The band of 2% is missed
+
+Later runs on 3 cores, at commits from 1ab50f8b to 649c1cd1. No promise broke, and none of 144 to 167 joins a run failed. A control runs the same test without its three changes of the pool.
+
+| Cap | Bitrate in any 10 s | Mean | Control, one run | Its mean |
+|---|---|---|---|---|
+| binds | 0.967 to 1.010 | 0.988 | 0.969 to 1.000 | 0.985 |
+| loose, three runs | 0.963 to 0.993, 0.959 to 1.004, 0.973 to 1.013 | 0.977, 0.980, 0.987 | 0.983 to 1.022 | 1.005 |
+
+Both controls leave the band too, so 1,000 viewers cannot resolve it. Under the binding cap the pool makes no visible difference. Under the loose one it costs about 2%, which is the known issue `many-edges-lower-arrivals`:
+with 30 edges, each one's stock of a PoP's `headroom_kbps` is less than one arrival at the top rung. A joiner or a resuming player takes the rung that the stock pays for, and keeps it for 10 s.
+Of the modules' downloads at the middle rungs, 84% were within 14 s of an arrival.
+
+In the simulator, with 500 viewers, joiners get 653 kbit/s from 30 edges and 1,918 from 3. A minimum stock of one top rung for each local edge, in `computeShare`, gives 2,906.
+It is not adopted, because the edges can then hold all of a small headroom, and dead ones take it along, which [a site's loss](site-in-outage.md) may not tolerate; that was not measured. The alternative is to let an arrival buy the rest of its ceiling with later tokens.
+
 ## 2,500 members
 
 20 pools of 125 simulated members, 140 PoPs, 40 shards, 20 pop-agents and 20,000 viewers. The figures are the busiest core's CPU time, without the transport, from a temporary counter in the simulator.
@@ -42,6 +58,9 @@ Dating such a cut by the last report would also order it, but the time of issue 
 |---|---|---|---|---|
 | Each token request scans all accounts, and sorts all clocks | 221% | 4.5% | 2.8% | 0.6% |
 | Running sums, and one list of clocks a second | 11% | 4.5% | 3.0% | 0.6% |
+| At 078f683b, in the field world: the busiest of 19 seconds | 17% | 13% | 7% | 1.4% |
+
+In that run, the second before, in which 2,480 members started at once, took 66% of a pop-agent. The first 20 members served all viewers.
 
 **Tests.** `internal/runtime/node/pool_test.go`, `internal/lab/sim/systemtest/pool_test.go`, and `TestPoolScalesUnderLoad` on real processes.
 

@@ -99,6 +99,22 @@ and stalls from 0.34 to 0.45 ppm, higher in one seed and lower in three.
 
 With the fix, the three-hour run has 0.15 ppm of stalls, at the same bitrate and QoE. A probe whose viewer stops watching still leaves the PoP empty.
 
+## An idle PoP that advertises only a count
+
+This was the known issue `idle-pop-admits-few`. An ideal PoP without viewers divides its spare capacity by 4,500 kbit/s, although evacuees arrive at low rungs. With 5,000 viewers and seed 1:
+
+| Incident | Arrivals at the two idle PoPs in 10 s, of their headroom | Stalls, ppm | With `managed` PoPs, which advertise `headroom_kbps` |
+|---|---|---|---|
+| Outage | 291 of 291, 145 of 145 | 56,575 | 0 |
+| Unreported brownout | The same | 1,086 | 0 |
+| Peering | The same | 2,428 | 3 |
+
+So steer uses every advertised arrival, and one more would break the promise of headroom. `reactive` and `bandit` have the same limit, which is why `mpc` cannot halve their stalls here.
+
+The one lever left is to change what the PoP advertises, by keeping a few viewers there at the lowest rung, as the standby above did. It is not restored. It works only for a PoP that divides by its viewers' mean bitrate, which the protocol
+does not specify and steer cannot see: `basic` and declared PoPs, and steer's own reporter, do not. It also makes that PoP advertise up to twelve times the viewers that it can carry at their real bitrate, and a count limits no arrival's ceiling.
+`headroom_kbps` gives the same admissions with that limit. `TestEvacuationIsLimitedOnlyByTheAdvertisedCount` asserts both columns.
+
 ## Evaluation on unseen scenarios
 
 Generator seeds 1 to 30 had been looked at while closing this gap, so the evaluation at 5c31b98 used 31 to 60, after the rivals' second search.

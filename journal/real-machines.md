@@ -45,3 +45,15 @@ of 2. The scenarios are in `scenarios/machines/`, and the figures that still hol
   another layout; the shares were not separated. Its generator was also changed, to send fewer and larger batches in large regions.
 - **The report does not say which generator process lagged, or when.** The players' logs have a burst of timeouts in the 5 s after the kills, and
   one controller's machine was unreachable at the end. Neither is shown to be the cause.
+
+## Packed batches at 977fe45
+
+A trusted relay can send many players' reports in one request, which costs an edge 0.9 µs for each. Real players cannot, so these runs show only how the rest
+of the system scales. They are of release 977fe45, in the ideal world, with the scenarios of `scenarios/machines/`. The checker found no violation, but the last run did not pass, because of its generator's lag.
+
+| Run | Viewers | Faults | Cores | Decision latency p99, max |
+|---|---|---|---|---|
+| `steer bench --packed`, one machine | 4 million | None | 2.9 | 1.3, 1.4 s |
+| `soak`, 70 minutes, 19 machines | 4 million | None | 3.8 | 1.8, 3.0 s |
+| `site-loss`, 200 machines | 4 to 12 million | A site cut off | 18.5 | 1.3, 3.7 s |
+| `sixty-million`, 999 machines; the generator once fell 10 s behind | 60 million | 51 machines' processes killed for 90 s | 108 | 1.6, 100 s |

@@ -100,3 +100,9 @@ With the one-file store, `TestRandomFaults` has found none in 10,000 seeds. The 
 
 Reading found three more. A shard that was added together with all its controllers was never created. An edge stopped sending
 nonces to a leader as soon as the placement dropped it. And 50 groups could queue 25 MB of segments ahead of the heartbeats.
+
+## Why no rule stops fewer groups
+
+No rule does better without a counter outside the disk. Compare two runs of the voters A, B and C. In the first, C dies, and A restarts on its intact disk. In the second, A and C commit an entry while B is cut off;
+then C is cut off, and A restarts on a disk from before that entry. A and B have the same disks and messages in both, so a rule that lets them elect a leader in the first loses a committed entry in the second,
+although only one disk went back. In general, the restarted and the dead replicas must not be a quorum.

@@ -67,3 +67,17 @@ Two more changes were measured against their own baselines. A cut by 30% at the 
 
 The planner sees a silent loss of capacity after 6 s, and by then players are behind the live edge, where URLs are already listed. In the three generated events that were inspected, thousands of ppm are spread over the whole run, with
 buffers of 3 s or very uneven segments. Not tried: listing an oversized segment at a lower rung, which needs its size at the edge, and groups by ISP.
+
+## Whole events at c176a51c
+
+These are simulations at commit c176a51c, of two-hour events with 2,500 viewers and `conditions.shared_playlists`. The generated ones are from `steer generate --whole-event --count 30`. Stalls are geometric means. No bill exceeded 99% of the cap.
+
+| Scenarios | Stalls, ppm: `mpc` / `static` | QoE: `mpc` / `static` |
+|---|---|---|
+| `match.yaml`, seeds 1 to 3 | 638 / 3,213 | 2.15 / 2.18 |
+| 10 generated, without a gate | 843 / 1,628 | 2.22 / 2.34 |
+| 10 with one gated provider | 435 / 959 | 2.45 / 2.44 |
+| 10 with gates at all | 254 / 1,279 | 2.13 / 2.09 |
+
+One event without a gate stalled more than `static`, 7,197 against 3,117 ppm. A group's ceiling does not help a viewer whose own connection is too slow, and a player that is short of buffer
+gets a cut up to 6 s later than the others. With only passive players and late logs, steer assumes that all play their ceiling, and leaves a third to a half of the cap unspent.

@@ -72,4 +72,55 @@ The next run needs at most 30,000 viewers on a machine of players, about a quart
 The bound on dials was a mistake, made without a rehearsal. It left 12 machines congested instead of 20. But after the cut every machine's dials waited over 1 s for it, probably behind those to dead or full edges.
 That alone fails the run, and it lengthened the reconnections above. We removed it. The rehearsals' ten machines were too few to show a fault that hits one in five to eight.
 
-[Load tests](../docs/load-tests.md#where-the-time-goes) has the commands.
+`go doc ./internal/lab/loadtest` has the commands.
+
+## The second attempt: the question
+
+Do 4 million direct viewers pass once no machine of players has over 24,000 of them, and the edges have room for the generators' shared connections? And do 25 million, a tenth of them direct, with 2 million
+joins a minute? One machine holds a fortieth of the first. The least cluster at that density has about 345 machines and 1,900 cores. A rehearsal at a tenth of both audiences, on a tenth of the machines, comes first.
+
+## The second attempt: the runs
+
+All had five ledgers and five replicas of each shard. The cut came at 152 to 156 s. The large runs shared one cluster of 1,974 cores: 162 machines with three edges each, 24 for the other roles, 8 for the PoPs, 170 for the players, and one to merge.
+Their build was 362f4151 before its rebase onto cad5f4bc. The rehearsals had a tenth of that, with four regions.
+
+| Run | Lag | Stalls, ppm; simulated | kbit/s; simulated | Refused joins | Reconnection: median, p99 | Replies, pushes at p99 | Cores: edges, others |
+|---|---|---|---|---|---|---|---|
+| 400,000 direct | 0.26 s | 143; 111 | 3,615; 3,653 | 0.4% | 8.4, 12.3 s | 124, 553 ms | 11, 3 |
+| 4 million direct | 2.6 s | 187; 100 | 3,719; 3,788 | 1.0% | 8.4, 14.8 s | 2,269, 2,318 ms | 156, 15 |
+| 2.5 million, 90% packed | 16 s | 543; 119 | 3,584; 3,629 | 18% | 8.3, 14.3 s | 95, 370 ms | 15, 3 |
+| 25 million, 90% packed | 112 s | 1,165; 106 | 3,323; 3,757 | 1.4% | 8.4, 14.4 s | 463, 920 ms | 242, 24 |
+
+**4 million.** Machines of 23,500 viewers did not congest, at about 96,000 segments a second. The ledger's leader was in the lost site, and was replaced. Every goal was met but the lag. The worst lag of each of the 20 machines
+that passed 1 s was in the record of second 0, which includes the 20 s in which 3.6 million players connect; it was a handshake's wait in the 15 that we read. From second 10 on, the worst was 573 ms, during the reconnections. We did not change the limit or
+repeat the run. A longer phase of connecting is the next thing to try.
+
+| Phase | 50%, 90%, last machine | Replies: p50, p99 | Pushes: p50, p99 | Edges' machines: computing, sending, host, idle % |
+|---|---|---|---|---|
+| Steady play | | 14, 133 ms | 41, 356 ms | 11, 30, 10, 49 |
+| Move the herd | 6, 6, 6 s | 14, 89 ms | 28, 196 ms | 12, 31, 9, 49 |
+| Reconnect 1.3 million | 16, 16, 18 s after the order to cut, which takes seconds to reach so many machines | 24, 4,043 ms | 201, 3,085 ms | 22, 40, 9, 29 |
+| The last minute | | 18, 345 ms | 43, 3,370 ms | 16, 38, 8, 38 |
+
+Some connections were still reset after the cut, between 180 and 210 s. We did not find which edges did that.
+
+**The mixed rehearsal** showed two faults of the generator. Its packed players had no load balancer's health checks, so a third of the joins went to a lost edge first. And 100,000 of them overloaded a process.
+We fixed the first, halved the second, and did not rehearse again, which was a mistake.
+
+**25 million** failed. 149 of the 170 machines lagged over 1 s, the worst being packed processes of the largest region. Each sends a request to each of about 135 edges in every step, so the rehearsal, with 24, could not show its cost.
+The machines with the busiest pop-agents were 93% busy, and 12 PoPs were unhealthy before the incident; the eight that we saw have self-run gates. Those gates ask a pop-agent about each arrival, in one HTTP request each, which is the probable limit of
+the product at 2 million joins a minute. A ledger shared such a machine, and its group had two unforced elections. `steer status`, `explain` and `spend` took 0.7, 0.4 and 0.3 s.
+
+The checker found **one viewer that arrived at alpha-r05-3 between 79 and 87 s, in three windows for which it had offered no headroom.** No pop-agent took over at that time. Our guess was that a late generator stretches the
+simulated delay of a directive. But on one machine, with the player processes stopped until they lagged 22 and 37 s, no violation appeared. We had not kept the run's history, so the cause is unknown.
+
+## Cost on one machine
+
+`steer bench --scenario scenarios/bench/direct.yaml`, alternating, on a quiet machine of 32 AMD EPYC cores. No work on the edges' cost was done, because known wrong answers came first, and the goal of half is missed.
+
+| Commit | Control plane's cores | MiB | Replies, p99 ms | Pushes, p99 ms |
+|---|---|---|---|---|
+| c799ea53 | 2.39, 2.66, 2.51 | 1,647 | 15, 14, 15 | 177, 64, 177 |
+| 342401e9 | 2.51, 2.50, 2.51 | 1,775 | 19, 19, 19, with up to 5 ms in the new generator | 58, 61, 73 |
+
+At f541d14, over a veth pair and with the kernel's reception, the same audience took 3.5 to 3.8 cores: 3.5 with only modules, 3.8 with only standard players, and 2.1 with only passive ones. A WebSocket report cost an edge 18 to 23 µs, and a poll 30 to 33 µs.

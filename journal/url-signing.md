@@ -41,3 +41,26 @@ An edge with no key at all answers 503. Omitting that signature would admit view
 - Varnish cuts a logged URL at 255 bytes, and so loses its CMCD, unless `vsl_reclen` is raised.
 - Varnish fails a request if `req.url` is empty even between two statements.
 - hls.js often did not start with `--token-from-query`, whatever the signatures: [bugs/relative-pathway.md](bugs/relative-pathway.md).
+
+## What signing costs
+
+| Work | Time |
+|---|---|
+| A join: `secure-link`, `akamai`, `cloudfront`, `cat` | 1.4, 2.8, 0.6 and 6.3 µs |
+| An RSA signature, once a minute for each channel, at each edge | 1.7 ms |
+| A stock player's poll | Nothing is signed, and `RELOAD-URI` has no signatures. |
+| A module's poll, with `cloudfront` and `cat` in its query | 19.5 µs in the handler, and 16.6 µs without. A WebSocket's reports have no signatures. |
+
+These are medians of three runs of `go test -run '^$' -bench Sign -cpu 1 ./internal/signing ./internal/edge/httpapi` on a busy Intel Xeon virtual machine.
+
+## What each scheme was checked against
+
+| Part | How it was tested |
+|---|---|
+| Players | `go test -tags browser ./test/signing`: hls.js, dash.js and Shaka Player with and without the module, and video.js, start behind a gate, and then use all four schemes in nginx 1.22. One PoP dies, and the keys rotate. None gets a 403. ffmpeg cannot fail over, but plays from each PoP with one token. |
+| A long event | Not run in real time. nginx and Varnish accept signatures dated 2 and 23 h earlier, and modules play through several lifetimes of 20 s. |
+| Varnish 7.1 | ffmpeg plays through it, and an edge takes its log. No browser was run. |
+| `secure-link` | Verified by nginx's own module, and equal to the example in its manual |
+| `akamai`, `cloudfront` | Equal to the output of the vendors' npm packages `akamai-edgeauth` and `@aws-sdk/cloudfront-signer` |
+| `cat` | Accepted by the npm package `@eyevinn/cat`. The text of CTA-5007 was not read; the labels are those of two libraries. |
+| CloudFront, Fastly, Akamai | **Never run.** The CloudFront functions ran only in Node.js, and the Fastly snippets were never compiled. |

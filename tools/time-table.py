@@ -50,7 +50,10 @@ class Machine:
                     self.records[record["status"]["second"]].append(record)
 
     def subtract_samples(self, first, last):
-        before, after = (self.samples[min(self.samples, key=lambda other: abs(other - second))] for second in (first, last))
+        seconds = sorted(self.samples)
+        start = min(seconds[:-1], key=lambda second: abs(second - first))
+        end = min((second for second in seconds if second > start), key=lambda second: abs(second - last))
+        before, after = self.samples[start], self.samples[end]
         return Counter({name: after[name] - before[name] for name in after})
 
     def sum_histogram(self, name, first, last):

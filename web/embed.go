@@ -8,9 +8,9 @@ import "embed"
 //go:embed player.js
 var PlayerModule []byte
 
-// Demo is the demo page, and the npm manifests that pin the players that it loads.
+// Demo is the demo page, the settings of players without the module, and the npm manifests that pin the players that it loads.
 //
-//go:embed demo package.json package-lock.json
+//go:embed demo failover.js package.json package-lock.json
 var Demo embed.FS
 
 // Dashboard is the operator's page, which a ledger serves.

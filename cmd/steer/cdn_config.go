@@ -13,7 +13,7 @@ type cdnConfigCommand struct {
 	Provider string           `arg:"" help:"A provider without a gate."`
 	Target   cdnconfig.Target `arg:"" enum:"nginx,nginx-script,varnish,cloudfront,fastly" help:"nginx, nginx-script, varnish, cloudfront or fastly. The last two have never run there."`
 	Origin   *url.URL         `placeholder:"URL" help:"The URL of the media root, from which nginx and Varnish pull."`
-	Pop      string           `placeholder:"NAME" help:"Configure nginx or Varnish for only this PoP."`
+	Pop      string           `placeholder:"NAME" help:"Configure only this PoP."`
 	Edges    []string         `placeholder:"[REGION=]URL" help:"The edges, from which a provider with shared_playlists gets those."`
 	Standby  *url.URL         `placeholder:"URL" help:"The URL of steer playlist-standby."`
 }

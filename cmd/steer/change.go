@@ -120,7 +120,7 @@ type capCommand struct {
 	changeFlags
 	Dollars    float64  `arg:"" help:"The hard cap per window."`
 	Target     *float64 `help:"The spend to aim at; the rest is a reserve (default: the same share of the cap as now)." placeholder:"DOLLARS"`
-	NextWindow bool     `help:"Leave the current window as it is."`
+	NextWindow bool     `help:"Keep the cap of the current window. Joiners and shared playlists must fit a lower one at once."`
 }
 
 func (c *capCommand) Run(ctx context.Context) error {

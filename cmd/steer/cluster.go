@@ -29,9 +29,10 @@ type clusterPrepareCommand struct {
 	runFlag
 	scenarioOverrides
 	packedFlag
-	PlayerProcesses uint16 `placeholder:"N" help:"Number of player processes (default: one per 16,000 viewers, or for packed batches one per free core of the plant's hosts)."`
-	PopProcesses    uint16 `placeholder:"N" help:"Number of PoP processes (default: one per 12 player processes)."`
-	FirstPort       uint16 `default:"7000" help:"The lowest of the consecutive ports that each host uses."`
+	PackedShare     float64 `placeholder:"SHARE" help:"Send the messages of only this share of the players in packed batches, from one further process per 50,000."`
+	PlayerProcesses uint16  `placeholder:"N" help:"Number of player processes (default: one per 16,000 viewers, or for packed batches one per free core of the plant's hosts)."`
+	PopProcesses    uint16  `placeholder:"N" help:"Number of PoP processes (default: one per 12 player processes)."`
+	FirstPort       uint16  `default:"7000" help:"The lowest of the consecutive ports that each host uses."`
 }
 
 func (c *clusterPrepareCommand) Run() error {
@@ -48,7 +49,7 @@ func (c *clusterPrepareCommand) Run() error {
 		return err
 	}
 	size := loadtest.PlantSize{PlayerProcessCount: int(c.PlayerProcesses), PopProcessCount: int(c.PopProcesses)}
-	size.Direct = !c.Packed
+	size.Direct, size.PackedShare = !c.Packed, c.PackedShare
 	plan, err := loadtest.PrepareHosts(c.RunDirectory, s, hosts, size, int(c.FirstPort))
 	if err != nil {
 		return err

@@ -53,10 +53,14 @@ func decodeTime(ctx *kong.DecodeContext, target reflect.Value) error {
 	if err := ctx.Scan.PopValueInto("time", &text); err != nil {
 		return err
 	}
-	for _, layout := range []string{time.DateOnly, time.RFC3339} {
-		if instant, err := time.Parse(layout, text); err == nil {
+	normalized := strings.Replace(strings.ToUpper(text), " ", "T", 1)
+	for _, layout := range []string{time.DateOnly, time.RFC3339, "2006-01-02T15:04Z07:00"} {
+		if instant, err := time.Parse(layout, normalized); err == nil {
 			target.Set(reflect.ValueOf(instant))
 			return nil
+		}
+		if _, err := time.Parse(layout, normalized+"Z"); err == nil {
+			return fmt.Errorf("%q has no time zone; append Z for UTC, or an offset such as +01:00", text)
 		}
 	}
 	return fmt.Errorf("expected a time such as 2030-06-01T20:00:00Z or a date such as 2030-06-01, found %q", text)

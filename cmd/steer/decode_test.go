@@ -33,6 +33,22 @@ func TestArgumentsHaveTheValueThatWasTyped(t *testing.T) {
 	}
 }
 
+func TestTimeArgumentNeedsOnlyMinutesAndAZone(t *testing.T) {
+	var actual struct{ From time.Time }
+	parser, err := kong.New(&actual, kong.OptionFunc(registerDecoders))
+	require.NoError(t, err)
+	for _, text := range []string{"2030-06-01T20:00Z", "2030-06-01 20:00:00z", "2030-06-01 21:00+01:00"} {
+		if _, err := parser.Parse([]string{"--from", text}); err != nil || !actual.From.Equal(time.Date(2030, 6, 1, 20, 0, 0, 0, time.UTC)) {
+			t.Errorf("%q gives %v and the error %v, expected 20:00 UTC", text, actual.From, err)
+		}
+	}
+	for _, text := range []string{"2030-06-01T20:00", "2030-06-01 20:00:00"} {
+		if _, err := parser.Parse([]string{"--from", text}); err == nil || !strings.Contains(err.Error(), "has no time zone") {
+			t.Errorf("%q gives the error %v, expected one that names the time zone", text, err)
+		}
+	}
+}
+
 func TestOnlyAListFlagMayBeRepeated(t *testing.T) {
 	for arguments, expectedError := range map[string]string{
 		"drain --provider alpha --provider bravo --reason x":  "--provider takes one value, and is given more than once",

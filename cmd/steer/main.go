@@ -35,18 +35,22 @@ type commandLine struct {
 	PopReporter popReporterCommand `cmd:"" group:"Roles" help:"Report an nginx PoP's headroom and bytes, and ship its access log."`
 
 	// Set-up.
-	Init      initCommand      `cmd:"" group:"Set-up" help:"Create a deployment's certificates, tokens and keys, and an example deployment file if there is none."`
-	Bootstrap bootstrapCommand `cmd:"" group:"Set-up" help:"Create the store of a controller or ledger. Run it once, and only for a new deployment."`
-	Rotate    rotateCommand    `cmd:"" group:"Set-up" help:"Replace the authority, a token or a key without an outage."`
-	Channel   channelCommand   `cmd:"" group:"Set-up" help:"Print the entry of channels that describes a packager's playlist or MPD."`
-	Manifest  manifestCommand  `cmd:"" group:"Set-up" help:"Turn a packager's playlist or MPD into the steered one, and write the gate's stream map."`
-	CDNConfig cdnConfigCommand `cmd:"" name:"cdn-config" group:"Set-up" help:"Print the configuration of a provider without a gate, with its signing keys."`
+	Init          initCommand          `cmd:"" group:"Set-up" help:"Create a deployment's certificates, tokens and keys, and an example deployment file if there is none."`
+	Bootstrap     bootstrapCommand     `cmd:"" group:"Set-up" help:"Create the store of a controller or ledger. Run it once, and only for a new deployment."`
+	Rotate        rotateCommand        `cmd:"" group:"Set-up" help:"Replace the authority, a token or a key without an outage."`
+	Channel       channelCommand       `cmd:"" group:"Set-up" help:"Print the entry of channels that describes a packager's playlist or MPD."`
+	Manifest      manifestCommand      `cmd:"" group:"Set-up" help:"Turn a packager's playlist or MPD into the steered one, and write the gate's stream map."`
+	CDNConfig     cdnConfigCommand     `cmd:"" name:"cdn-config" group:"Set-up" help:"Print the configuration of a provider without a gate, with its signing keys."`
+	CheckProvider checkProviderCommand `cmd:"" group:"Set-up" help:"Play one session through a provider, and name what is wrong in its set-up."`
 
 	// Operation.
 	Status    statusCommand       `cmd:"" group:"Operation" help:"Show the audience, the spend, the findings and the cluster."`
 	Incidents incidentsCommand    `cmd:"" group:"Operation" help:"List the incidents of the last 7 days, with their causes and effects."`
 	Explain   explainCommand      `cmd:"" group:"Operation" help:"Show why a cohort got a decision, from the audit log."`
 	Spend     spendCommand        `cmd:"" group:"Operation" help:"Export the spend by window, provider and tier as CSV."`
+	Invoice   invoiceCommand      `cmd:"" group:"Operation" help:"Print each provider's invoice of a billing month, by its contract."`
+	Export    exportCommand       `cmd:"" group:"Operation" help:"Export start-up time, stalls, bitrate and spend by minute and group of viewers, as CSV or Parquet."`
+	Report    reportCommand       `cmd:"" group:"Operation" help:"Write an HTML report of an event: audience, stalls, bitrate, spend, incidents and the canary."`
 	Drain     drainCommand        `cmd:"" group:"Operation" help:"Move all viewers off PoPs or a provider."`
 	Forbid    pathOverrideCommand `cmd:"" group:"Operation" help:"Keep cohorts off PoPs or a provider."`
 	Pin       pathOverrideCommand `cmd:"" group:"Operation" help:"Keep cohorts on PoPs or a provider."`

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -30,7 +31,7 @@ type manifestCommand struct {
 	SteeringURL    *url.URL       `required:"" placeholder:"URL" help:"The base URL at which players reach the edges."`
 	Region         string         `help:"List only the PoPs that this region's viewers can use."`
 	Channel        string         `help:"The stream's channel. The default is the first."`
-	StreamMap      string         `placeholder:"FILE" help:"Also write the gate's stream map."`
+	StreamMap      string         `placeholder:"FILE" help:"Also write the stream map, for the gate or shared playlists. Unlike the arguments, this path does not start at --root."`
 	Substitute     bool           `help:"Let the gate answer with a lower rendition's segment. This needs self-contained segments."`
 	Latency        *time.Duration `help:"The distance from the live edge to ask players for, or 0 to keep the packager's. The default is max_buffer plus one segment."`
 	TokenFromQuery bool           `help:"Let HLS players take the token and pathway from the manifest's URL, for a CDN without the gate."`
@@ -41,6 +42,9 @@ func (c *manifestCommand) Run(ctx context.Context) error {
 	publisher, err := c.buildPublisher()
 	if err != nil {
 		return err
+	}
+	if _, err := os.Stat(filepath.Dir(c.StreamMap)); err != nil {
+		return fmt.Errorf("--stream-map starts at the working directory, not at --root: %w", err)
 	}
 	delay, err := publisher.ComputeNamingDelay(time.Now())
 	if err != nil {
@@ -185,8 +189,8 @@ func printStream(output io.Writer, stream *manifest.Stream, entry gate.Stream, p
 		}
 	}
 	if latency := stream.SelectLatency(publisher.Steering); latency > 0 && stream.IsHLS {
-		fmt.Fprintf(output, "The gate asks players for a latency of %v, or for less unless the live window is two segments longer. "+
-			"For PoPs without it, make the packager write such a window and HOLD-BACK=%g.\n", latency, latency.Seconds())
+		fmt.Fprintf(output, "Players need a latency of %v: make the packager write HOLD-BACK=%g, unless every PoP has the gate, "+
+			"and a live window that is two segments longer.\n", latency, latency.Seconds())
 	} else if latency > 0 {
 		fmt.Fprintf(output, "It asks players of a live stream for a latency of %v.\n", latency)
 	}

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,7 +12,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/sim/scenario"
 )
 
 var repository = os.DirFS("../..")
@@ -30,7 +34,7 @@ func forEachManualMatch(t *testing.T, pattern string, check func(page string, gr
 	require.NoError(t, err)
 	expression := regexp.MustCompile(pattern)
 	matchCount := 0
-	for _, page := range append(pages, "README.md", "CHANGELOG.md") {
+	for _, page := range append(pages, "README.md", "CHANGELOG.md", "api/websocket.md", "tools/testbed/README.md") {
 		for _, match := range expression.FindAllStringSubmatch(readRepositoryFile(t, page), -1) {
 			matchCount++
 			check(page, match[1:])
@@ -131,6 +135,52 @@ func TestManualUsesExistingCommandsAndFlags(t *testing.T) {
 			if strings.HasPrefix(name, "--") && !isDefined {
 				t.Errorf("%s passes %s to steer %s, which has no such flag", page, name, command.Path())
 			}
+		}
+	})
+}
+
+// listYAMLKeys returns the keys of all structs that a value of valueType can contain.
+func listYAMLKeys(valueType reflect.Type) (keys []string) {
+	switch valueType.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Map:
+		return listYAMLKeys(valueType.Elem())
+	case reflect.Struct:
+		for field := range valueType.Fields() {
+			if tag, hasTag := field.Tag.Lookup("yaml"); hasTag && tag != "-" {
+				key, _, _ := strings.Cut(tag, ",")
+				keys = append(append(keys, key), listYAMLKeys(field.Type)...)
+			}
+		}
+	}
+	return keys
+}
+
+func TestManualNamesEveryFieldOfTheInputFiles(t *testing.T) {
+	// An inlined struct has no key, and prepaid_seats is only parsed so that stored settings open.
+	isNamed := map[string]bool{"": true, "prepaid_seats": true}
+	identifier := regexp.MustCompile(`\w+`)
+	forEachManualMatch(t, "(?s)```yaml(.*?)```|```.*?```|`([^`]+)`", func(page string, groups []string) {
+		for _, word := range identifier.FindAllString(groups[0]+groups[1], -1) {
+			isNamed[word] = isNamed[word] || strings.HasPrefix(page, "docs/")
+		}
+	})
+	for _, fileType := range []reflect.Type{reflect.TypeFor[config.Deployment](), reflect.TypeFor[scenario.Scenario]()} {
+		for _, key := range listYAMLKeys(fileType) {
+			if !isNamed[key] {
+				t.Errorf("no page of docs/ names the key %s of %s", key, fileType)
+			}
+		}
+	}
+}
+
+func TestQuickStartDeploymentIsValid(t *testing.T) {
+	// This stands for the output of steer channel, which the page appends to the file.
+	const channel = "  - {name: sport, renditions: [{codec: avc, kbps: 330, bandwidth_kbps: [330]}]}\n"
+	forEachManualMatch(t, `(?s)cat > deployment.yaml <<'END'\n(.*?)END\n`, func(page string, groups []string) {
+		deployment, err := config.Parse(page, []byte(groups[0]+channel))
+		require.NoError(t, err)
+		if warnings := topology.New(deployment).ListWarnings(); len(warnings) != 1 || !strings.HasPrefix(warnings[0], topology.NoStandbyWarning) {
+			t.Errorf("%s: warnings %q, expected only the one about standbys", page, warnings)
 		}
 	})
 }

@@ -60,7 +60,7 @@ func (f *deploymentFlags) checkDeployment(checks ...config.Check) (*config.Deplo
 }
 
 func printWarnings(deployment *config.Deployment) {
-	for _, warning := range deployment.ListWarnings() {
+	for _, warning := range topology.New(deployment).ListWarnings() {
 		fmt.Fprintln(os.Stderr, "warning:", warning)
 	}
 }

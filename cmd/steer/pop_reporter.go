@@ -12,17 +12,17 @@ import (
 
 type popReporterCommand struct {
 	popFlags
-	CapacityKbps int64   `required:"" help:"The most that the PoP can send, in kbit/s." env:"STEER_CAPACITY_KBPS"`
+	CapacityKbps int64   `help:"The most that the PoP can send, in kbit/s. Omit it if the deployment file has the PoP's capacity_kbps." env:"STEER_CAPACITY_KBPS"`
 	RampLimit    float64 `default:"0.25" help:"The share of the capacity that new viewers may take in 10 s." env:"STEER_RAMP_LIMIT"`
 	LowestKbps   int64   `default:"300" help:"The least that a new viewer counts for, in kbit/s." env:"STEER_LOWEST_KBPS"`
-	AccessLog    string  `default:"/var/log/nginx/steer.jsonl" type:"path" help:"nginx's access log, in the format of pop.conf." env:"STEER_ACCESS_LOG"`
+	AccessLog    string  `default:"/var/log/nginx/steer.jsonl" type:"path" help:"nginx's access log, in the format of pop.conf or steer cdn-config." env:"STEER_ACCESS_LOG"`
 	MeterState   string  `default:"pop-meter.json" type:"path" help:"The file that keeps the byte counter across a restart." env:"STEER_METER_STATE"`
 	MediaURL     string  `default:"http://127.0.0.1:7352" help:"A URL of nginx. While it gets no answer, the PoP advertises no capacity." env:"STEER_MEDIA_URL"`
 }
 
 func (c *popReporterCommand) Run(ctx context.Context) error {
 	switch {
-	case c.CapacityKbps <= 0 || c.LowestKbps <= 0:
+	case c.CapacityKbps < 0 || c.LowestKbps <= 0:
 		return fmt.Errorf("--capacity-kbps %d and --lowest-kbps %d must be positive", c.CapacityKbps, c.LowestKbps)
 	case !(c.RampLimit > 0 && c.RampLimit <= 1):
 		return fmt.Errorf("--ramp-limit %v must be above 0 and at most 1", c.RampLimit)

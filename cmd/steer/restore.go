@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"time"
 
@@ -42,14 +43,18 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if t.FindNode(topology.NodeID(self.Name)) == nil {
 		return fmt.Errorf("%s: %w", c.Data, replica.ErrExists)
 	}
+	var sign func(data []byte) ([]byte, error)
 	if self.Role == config.RoleLedger {
-		if err := c.checkLedgerNames(ctx, deployment); err != nil {
+		if sign, err = pki.LoadSigner(c.Secrets); errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+			err = c.checkLedgerNames(ctx, deployment)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	result, err := archive.Directory{FileSystem: vfs.Default, Path: c.Data}.Restore(archive.RestoreOptions{
 		Topology: t, Self: t.FindNode(topology.NodeID(self.Name)), DeploymentID: secrets.GetDeploymentID(),
-		BackupPaths: c.Backups, AllowsMissingShards: c.AllowMissingShards, Now: clock.FromTime(time.Now()),
+		BackupPaths: c.Backups, AllowsMissingShards: c.AllowMissingShards, Sign: sign, Now: clock.FromTime(time.Now()),
 	})
 	if errors.Is(err, replica.ErrMissingGroup) && self.Role == config.RoleController {
 		return fmt.Errorf("%w; add the backup of a controller that had this shard last, or use --allow-missing-shards", err)
@@ -81,7 +86,8 @@ func (c *restoreCommand) findStoredReplicaCount() int {
 	return replicaCount
 }
 
-// checkLedgerNames asks the edges, because a backup cannot show later removals and additions. A restore needs no running edge.
+// checkLedgerNames precedes a restore without the authority's signature. It asks the edges, because
+// a backup cannot show later removals and additions. A restore needs no running edge.
 func (c *restoreCommand) checkLedgerNames(ctx context.Context, deployment *config.Deployment) error {
 	client, err := admin.NewClient(deployment, c.Secrets, pki.NodeAPI)
 	if err == nil {
@@ -89,6 +95,6 @@ func (c *restoreCommand) checkLedgerNames(ctx context.Context, deployment *confi
 			return err
 		}
 	}
-	fmt.Fprintln(os.Stderr, "warning: the ledgers' names are not checked against the edges' settings:", err)
+	fmt.Fprintln(os.Stderr, "warning: without authority.pem in --secrets, one ledger needs a current name, and that is not checked:", err)
 	return nil
 }

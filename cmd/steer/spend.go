@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/admin"
+	"kiwara.example/steer/internal/admin/invoice"
 )
 
 type spendCommand struct {
@@ -24,4 +25,15 @@ func (c *spendCommand) Run(ctx context.Context) error {
 	return runQuery(ctx, &c.clientFlags, func(client *admin.Client, ctx context.Context) ([]admin.SpendRow, error) {
 		return client.GetSpend(ctx, query)
 	}, admin.PrintSpendCSV)
+}
+
+type invoiceCommand struct {
+	clientFlags
+	Month string `help:"The calendar month in which the billing month starts, such as 2030-06. The default is the current billing month." placeholder:"MONTH"`
+}
+
+func (c *invoiceCommand) Run(ctx context.Context) error {
+	return runQuery(ctx, &c.clientFlags, func(client *admin.Client, ctx context.Context) ([]invoice.Invoice, error) {
+		return client.GetInvoices(ctx, admin.InvoiceQuery{Month: c.Month})
+	}, admin.PrintInvoices)
 }

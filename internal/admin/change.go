@@ -28,6 +28,7 @@ const (
 	// it overstates the lowest possible cap.
 	acknowledgeDuration = 3 * clock.Second
 	unknownOutcome      = "the change may or may not be committed, so check the settings history before you repeat it"
+	isolationRemedy     = "check that the deployment file has the current ledgers, or start one of those nodes"
 )
 
 // makeChange builds the next settings version with edit, and commits it unless change is a dry run.
@@ -71,7 +72,7 @@ func (s *server) tryChange(ctx context.Context, change Change, edit func(*settin
 			"start them, or remove them by changing only the nodes in the output of steer settings show", config.FormatNames(unreportedEdges)))
 	} else if isolationErr != nil {
 		edit = restrictToNodes(edit, (*settings.Draft).ChangesOnlyNodes,
-			fmt.Errorf("%w; check that the deployment file has the current ledgers, or start one of those nodes", isolationErr))
+			fmt.Errorf("%w; %s", isolationErr, isolationRemedy))
 	}
 	if change.IfVersion != 0 && !base.IsEquivalentTo(change.IfVersion) {
 		return nil, huma.Error409Conflict(fmt.Sprintf("nothing was changed, because the newest settings version is %d, not %d; check the settings history",

@@ -62,6 +62,9 @@ func checkArguments(o *operator) {
 	o.run("drain Alpha-North --for 2d --dry-run", "for 48h0m0s")
 	o.waitForDefaultDecision("North/OTHER/Tv")
 	o.run("spend --from 2020-01-01 --until 2020-02-01T00:00:00+01:00", "window_start,")
+	o.run("invoice", "traffic at its PoPs' prices", "All providers: $")
+	o.requireFailure("invoice --month June", `month "June" is not a year and a month`)
+	o.requireFailure("invoice --month 2020-01", "older spend is not retained")
 	o.requireFailure("spend --from 2020-02-01 --until 2020-01-01", "is not after from")
 }
 

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"kiwara.example/steer/internal/admin/export"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -54,6 +55,6 @@ func PrintChannelSpendCSV(output io.Writer, rows []ChannelSpendRow) {
 	defer table.Flush()
 	_ = table.Write([]string{"window_start", "window_end", "channel", "estimated_dollars"})
 	for _, row := range rows {
-		_ = table.Write([]string{formatTime(row.WindowStart), formatTime(row.WindowEnd), escapeFormula(row.Channel), strconv.FormatFloat(row.Dollars, 'f', 6, 64)})
+		_ = table.Write([]string{formatTime(row.WindowStart), formatTime(row.WindowEnd), export.EscapeFormula(row.Channel), strconv.FormatFloat(row.Dollars, 'f', 6, 64)})
 	}
 }

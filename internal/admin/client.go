@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -98,23 +97,9 @@ func callLedger[T any](ctx context.Context, c *Client, method, pathAndQuery stri
 }
 
 // GetStatus returns the state of the deployment. Each ledger builds its view at another instant of the second, so only
-// the newest view is never older than the result of an earlier call. That of a ready ledger is preferred.
+// the newest view is never older than the result of an earlier call. That of a ready ledger that other roles report to is preferred.
 func (c *Client) GetStatus(ctx context.Context) (*status.Cluster, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	views := make([]*status.Cluster, len(c.ledgers))
-	errs := make([]error, len(c.ledgers))
-	var group sync.WaitGroup
-	for index, ledger := range c.ledgers {
-		group.Go(func() {
-			view := &status.Cluster{}
-			if errs[index] = ledger.call(ctx, http.MethodGet, pathStatus, nil, view); errs[index] == nil {
-				views[index] = view
-				time.AfterFunc(readyTimeout, cancel)
-			}
-		})
-	}
-	group.Wait()
+	views, errs := getFromAll[*status.Cluster](ctx, c.ledgers, pathStatus, peerTimeout, readyTimeout)
 	if views = slices.DeleteFunc(views, func(view *status.Cluster) bool { return view == nil }); len(views) > 0 {
 		return selectNewestView(views), nil
 	}
@@ -125,13 +110,17 @@ func (c *Client) GetStatus(ctx context.Context) (*status.Cluster, error) {
 }
 
 func selectNewestView(views []*status.Cluster) *status.Cluster {
-	ready := slices.DeleteFunc(slices.Clone(views), func(view *status.Cluster) bool {
-		return !slices.ContainsFunc(view.Nodes, func(node status.Node) bool { return node.Name == view.Source && isReadyNode(node) })
-	})
-	if len(ready) > 0 {
-		views = ready
+	rankView := func(view *status.Cluster) int {
+		switch {
+		case view.MayBeSuperseded:
+			return 0
+		case !slices.ContainsFunc(view.Nodes, func(node status.Node) bool { return node.Name == view.Source && isReadyNode(node) }):
+			return 1
+		default:
+			return 2
+		}
 	}
-	return slices.MaxFunc(views, func(a, b *status.Cluster) int { return a.Time.Compare(b.Time) })
+	return slices.MaxFunc(views, func(a, b *status.Cluster) int { return cmp.Or(rankView(a)-rankView(b), a.Time.Compare(b.Time)) })
 }
 
 func newUnreachableError(failures []error) error {

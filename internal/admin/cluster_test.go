@@ -45,6 +45,7 @@ func isLagging(shard status.Shard) bool { return shard.Leader == "" || len(shard
 
 // TestRunningCluster runs its steps in order on one cluster of real processes with no viewers.
 func TestRunningCluster(t *testing.T) {
+	t.Parallel()
 	o := startIdleCluster(t)
 	for _, step := range []struct {
 		name string

@@ -61,7 +61,9 @@ audience: {peak_viewers: 1500}, events: [{at: 25s, type: pop_down, pops: "cobalt
 	checkPastView(p)
 
 	t.Log("a finding about reports counts its PoPs")
+	// Without a third pop-agent as its witness, a standby waits for a takeover.
 	o.cluster.GetProcess("pop-agent-1").Kill()
+	o.cluster.GetProcess("pop-agent-2").Kill()
 	p.waitFor(`[document.querySelector('#findings [data-key="pop_reports_unusable/"] details')].every((list) =>
 		list && (list.open = true) && list.innerText.includes('All ' + list.querySelectorAll('a[href*="pop="]').length))`)
 	p.waitForText("#incidents", "pop-agent-1")

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/launcher/launchertest"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/protocol/latelog"
@@ -32,7 +31,7 @@ func (o *operator) postToEdge(edge string, credential pki.Credential, path, body
 func TestDashboardLateLogs(t *testing.T) {
 	t.Parallel()
 	const viewerCount = 50
-	o, _ := startCappedCluster(t, "passive", func(*config.Deployment) {})
+	o := startCappedCluster(t, "")
 	o.waitForCommand("cap", "100", "--reason", "test")
 	var tokens []string
 	launchertest.WaitUntil(t, "all viewers have joined", func() bool {

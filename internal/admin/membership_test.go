@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -24,6 +25,7 @@ import (
 
 // TestProceduresOnRealCluster runs the procedures that involve addresses and certificates, in order, on one cluster.
 func TestProceduresOnRealCluster(t *testing.T) {
+	t.Parallel()
 	o := startIdleCluster(t)
 	for _, step := range []struct {
 		name string
@@ -43,6 +45,7 @@ func TestProceduresOnRealCluster(t *testing.T) {
 }
 
 func TestFileWithoutAReplicaCountKeepsTheStoredOne(t *testing.T) {
+	t.Parallel()
 	o := startIdleCluster(t)
 	o.deployment.ReplicaCount = 2
 	o.applyDeployment("replica_count")
@@ -56,6 +59,7 @@ func TestFileWithoutAReplicaCountKeepsTheStoredOne(t *testing.T) {
 }
 
 func TestCompletionOfAMoveFailsNoConcurrentChange(t *testing.T) {
+	t.Parallel()
 	o := startIdleCluster(t)
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -71,8 +75,50 @@ func TestCompletionOfAMoveFailsNoConcurrentChange(t *testing.T) {
 	})
 }
 
+// The old ledgers keep their quorum, and the other nodes report only to the new addresses.
+func TestSupersededLedgersAnswerNoQueryAsCurrent(t *testing.T) {
+	t.Parallel()
+	o := startIdleCluster(t)
+	o.waitForCommand("cap", "777", "--reason", "test")
+	directory := t.TempDir()
+	oldFile := filepath.Join(directory, "old.yaml")
+	data, err := o.deployment.Marshal()
+	require.NoError(t, errors.Join(err, os.WriteFile(oldFile, data, 0o644)))
+	o.run(fmt.Sprintf("backup %s %s/backup", o.cluster.GetDataDirectory("ledger-1"), directory))
+	newNames := []string{"new-ledger-1", "new-ledger-2", "new-ledger-3"}
+	for _, name := range newNames {
+		o.findNode(strings.TrimPrefix(name, "new-")).Name = name
+		o.assignNewAddresses(name)
+	}
+	o.run("init")
+	for _, name := range newNames {
+		o.run(fmt.Sprintf("restore --name %s --data %s %s/backup", name, o.cluster.GetDataDirectory(name), directory))
+		require.NoError(t, o.cluster.Start(name))
+	}
+	o.run("resume --reason test --timeout 60s")
+	o.waitForCommand("cap", "100", "--reason", "test")
+
+	launchertest.WaitUntil(t, "the old ledgers' status has no current spend or settings", func() bool {
+		output, _ := o.tryCommand("status", "--deployment", oldFile)
+		return strings.Contains(output, "settings unknown") && strings.Contains(output, "Spend     unknown") && !strings.Contains(output, "$777")
+	})
+	var queries sync.WaitGroup
+	for _, query := range []string{"spend", "overrides", "settings show", "settings history", "export"} {
+		queries.Go(func() {
+			output, err := o.tryCommand(append(strings.Fields(query), "--deployment", oldFile)...)
+			if err == nil || !strings.Contains(output, "may have superseded them") {
+				t.Errorf("steer %s on the old ledgers: error %v, expected a refusal:\n%s", query, err, output)
+			}
+		})
+	}
+	queries.Wait()
+	o.run("settings show", "cap_dollars: 100")
+	o.run("spend")
+}
+
 // Ledgers that a restore has superseded get no status either, because the other nodes use the new addresses.
 func TestLedgersWithoutAStatusOfAnotherRoleChangeOnlyTheNodes(t *testing.T) {
+	t.Parallel()
 	o := startIdleCluster(t)
 	o.waitForCommand("cap", "777", "--reason", "test")
 	require.NoError(t, o.cluster.Terminate(config.Roles...))
@@ -88,7 +134,8 @@ func TestLedgersWithoutAStatusOfAnotherRoleChangeOnlyTheNodes(t *testing.T) {
 		}
 		return strings.Contains(output, "may have superseded them")
 	})
-	shown, err := config.Parse("shown", []byte(o.run("settings show")))
+	o.requireFailure("settings show", "steer settings show 2")
+	shown, err := config.Parse("shown", []byte(o.run("settings show 2")))
 	require.NoError(t, err)
 	o.deployment = shown
 	o.findNode("edge-1").Site = "moved"
@@ -201,11 +248,15 @@ func checkRestoreUnderRemovedNames(o *operator) {
 		require.NoError(o.t, errors.Join(err, os.WriteFile(filepath.Join(directory, "file.yaml"), data, 0o644)))
 		return fmt.Sprintf("restore --name ledger-3 --deployment %s/file.yaml --data %[1]s/data %[1]s/backup", directory)
 	}
+	authorityPath := filepath.Join(o.cluster.SecretsDirectory, "authority.pem")
+	require.NoError(o.t, os.Rename(authorityPath, authorityPath+".moved"))
 	o.requireFailure(buildCommand("ledger-1", "ledger-2"), "one of the names ledger-1, ledger-2, ledger-4")
 	if _, err := os.Stat(filepath.Join(directory, "data")); err == nil {
 		o.t.Error("the refused restore has created the data directory")
 	}
 	o.run(buildCommand(), "The groups start halted")
+	require.NoError(o.t, errors.Join(os.Rename(authorityPath+".moved", authorityPath), os.RemoveAll(filepath.Join(directory, "data"))))
+	o.run(buildCommand("ledger-1", "ledger-2"), "The groups start halted")
 }
 
 func checkControllerMove(o *operator) {

@@ -36,7 +36,9 @@ func (s *server) startMonitoring(ctx context.Context) {
 	if err := store.load(clock.FromTime(time.Now()), &s.history); err != nil {
 		s.host.Logger.Error("history files not loaded; the other ledgers' copies replace them", "error", err)
 	}
+	s.openMinutes(ctx)
 	s.updateView()
+	go s.syncMinutes(ctx)
 	go host.RunPeriodically(ctx, nodestatus.Interval.Duration(), s.updateView)
 	fetchedUntil := map[topology.NodeID]clock.Millis{}
 	go host.RunPeriodically(ctx, syncInterval, func() {
@@ -50,20 +52,37 @@ func (s *server) startMonitoring(ctx context.Context) {
 func (s *server) updateView() {
 	var snapshot *status.Snapshot
 	s.host.Do(func(_ clock.Millis, n *node.Node) { snapshot = n.GetStatusSnapshot() })
-	s.view.Store(s.history.observe(snapshot))
+	current := s.history.observe(snapshot)
+	s.view.Store(current)
+	for _, minute := range s.recorder.Record(snapshot) {
+		minute.Summary.LateViewerCount = current.cluster.CountLateViewers()
+		select {
+		case s.finishedMinutes <- minute:
+		default:
+			s.host.Logger.Error("minute not saved, because the disk is too slow; another ledger's copy replaces it", "start_ms", minute.Summary.StartMs)
+		}
+	}
+}
+
+// listPeerLedgers returns the other ledgers that are not silent.
+func (s *server) listPeerLedgers() []endpoint {
+	t := s.host.GetSettings().Topology
+	var ids []topology.NodeID
+	for _, node := range s.view.Load().cluster.Nodes {
+		id := topology.NodeID(node.Name)
+		if node.Role == config.RoleLedger && !node.IsSilent && node.Name != s.host.Self.Name && t.FindNode(id) != nil {
+			ids = append(ids, id)
+		}
+	}
+	return s.listEndpoints(t, ids...)
 }
 
 // fetchHistories merges what each reachable ledger has recorded since its time in fetchedUntil, and advances that time.
 func (s *server) fetchHistories(ctx context.Context, fetchedUntil map[topology.NodeID]clock.Millis) {
-	cluster := s.view.Load().cluster
-	now := clock.FromTime(cluster.Time)
-	t := s.host.GetSettings().Topology
-	for _, node := range cluster.Nodes {
-		id := topology.NodeID(node.Name)
-		if node.Role != config.RoleLedger || node.IsSilent || node.Name == s.host.Self.Name || t.FindNode(id) == nil {
-			continue
-		}
-		if err := s.fetchHistory(ctx, now, s.listEndpoints(t, id)[0], fetchedUntil[id]); err != nil {
+	now := clock.FromTime(s.view.Load().cluster.Time)
+	for _, peer := range s.listPeerLedgers() {
+		id := topology.NodeID(peer.node.Name)
+		if err := s.fetchHistory(ctx, now, peer, fetchedUntil[id]); err != nil {
 			s.host.Logger.Warn("history not fetched", "peer", id, "error", err)
 			continue
 		}

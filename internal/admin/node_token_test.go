@@ -15,6 +15,7 @@ func checkProfileAccess(o *operator) {
 }
 
 func TestTokenThatAnEdgeReceivesResumesNoGroup(t *testing.T) {
+	t.Parallel()
 	paths := describeAPI().Paths
 	if security := paths[pathNodeFreeze].Put.Security; reflect.DeepEqual(security, paths[pathNodeResume].Post.Security) {
 		t.Errorf("%s and %s both take %v", pathNodeFreeze, pathNodeResume, security)

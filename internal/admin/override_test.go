@@ -13,7 +13,6 @@ import (
 
 	"kiwara.example/steer/internal/admin/explain"
 	"kiwara.example/steer/internal/admin/status"
-	"kiwara.example/steer/internal/lab/launcher/launchertest"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/runtime/pki"
 )
@@ -88,15 +87,17 @@ func TestEachCommandUnderLoadTakesEffectAndBreaksNoPromise(t *testing.T) {
 	o.run("mode active --reason test")
 	o.run("cap 6 --reason test")
 	var violation error
-	deadline := time.Now().Add(launchertest.Timeout)
+	// No edge can recall a grant from a player that it does not reach, so the cap is pending until the last reduced step has ended.
+	const maxPendingTime = 150 * time.Second
+	deadline := time.Now().Add(maxPendingTime)
 	isLowered := func(c *status.Cluster) bool { return c.Budget.CapDollars == 6 && c.Audience.MeanBitrateKbps < 2200 }
 	after := o.waitForStatus("the bitrate follows the lower cap", isLowered)
 	for ; after.Budget.IsCapPending && violation == nil; after = o.waitForStatus("the bitrate stays low", isLowered) {
 		if time.Sleep(time.Second); time.Now().After(deadline) {
-			violation = fmt.Errorf("the cap is still pending after %v: %+v", launchertest.Timeout, after.Budget)
+			violation = fmt.Errorf("the cap is still pending after %v: %+v", maxPendingTime, after.Budget)
 		}
 	}
-	require.ExpectedFailure(t, "lowered_cap_stays_pending", violation)
+	require.NoError(t, violation)
 	var dollars float64
 	for _, row := range decodeJSON[[]SpendRow](t, o.run("spend --json")) {
 		dollars += row.Dollars

@@ -92,6 +92,27 @@ func callAll[T any](ctx context.Context, endpoints []endpoint, method, pathAndQu
 	return outputs, errs
 }
 
+// getFromAll is callAll for a query whose first answer may take timeout, after which the others have graceTimeout. The output of a
+// failed call is the zero value.
+func getFromAll[T any](ctx context.Context, endpoints []endpoint, pathAndQuery string, timeout, graceTimeout time.Duration) ([]T, []error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	outputs := make([]T, len(endpoints))
+	errs := make([]error, len(endpoints))
+	var group sync.WaitGroup
+	for index, target := range endpoints {
+		group.Go(func() {
+			var output T
+			if errs[index] = target.call(ctx, http.MethodGet, pathAndQuery, nil, &output); errs[index] == nil {
+				outputs[index] = output
+				time.AfterFunc(graceTimeout, cancel)
+			}
+		})
+	}
+	group.Wait()
+	return outputs, errs
+}
+
 // listFailed returns the names of the endpoints whose call failed.
 func listFailed(endpoints []endpoint, errs []error) []string {
 	names := []string{}

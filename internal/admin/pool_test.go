@@ -28,6 +28,7 @@ func (o *operator) startMember(pool, instance string) launcher.Member {
 }
 
 func TestOperatorReachesTheMembersOfAPool(t *testing.T) {
+	t.Parallel()
 	o := startIdleCluster(t, func(d *config.Deployment) {
 		pool := &d.Nodes[slices.IndexFunc(d.Nodes, func(node config.Node) bool { return node.Name == "edge-2" })]
 		pool.IsPool = true

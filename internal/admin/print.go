@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/admin/explain"
+	"kiwara.example/steer/internal/admin/export"
 	"kiwara.example/steer/internal/admin/status"
 )
 
@@ -130,6 +131,16 @@ func PrintResume(output io.Writer, result ResumeResult) {
 func PrintExplanation(output io.Writer, explanation *explain.Explanation) {
 	fmt.Fprintf(output, "%s, shard %d. The first decision below was last renewed at %s.\n",
 		explanation.Cohort, explanation.Shard, formatTime(explanation.RenewedAt))
+	if len(explanation.SharedCeilings) > 0 {
+		fmt.Fprintln(output, "On these paths, shared playlists set the rung of players without the module, in place of the ceilings further below.")
+		printTable(output, "  PATH\tCHANNEL\tEPOCH, SEQUENCE\tSINCE\tKBIT/S OF EACH GROUP", explanation.SharedCeilings, func(c explain.SharedCeiling) string {
+			row := fmt.Sprintf("  %s\t%s\t%d, %d\t%s\t%s", c.Pop, c.Channel, c.Epoch, c.Sequence, formatTime(c.EffectiveAt), strings.Trim(fmt.Sprint(c.RungsKbps), "[]"))
+			if c.IsLimited {
+				row += ", under an operator's limit"
+			}
+			return row
+		})
+	}
 	fmt.Fprintln(output, "Beyond the rates under LEAVING, an edge moves a single viewer whose download is late or fails.")
 	for _, decision := range explanation.Decisions {
 		fmt.Fprintf(output, "\nEpoch %d, sequence %d, digest %s\n", decision.Epoch, decision.Sequence, decision.Digest)
@@ -169,15 +180,7 @@ func PrintSpendCSV(output io.Writer, rows []SpendRow) {
 	defer table.Flush()
 	_ = table.Write([]string{"window_start", "window_end", "provider", "tier", "bytes", "dollars"})
 	for _, row := range rows {
-		_ = table.Write([]string{formatTime(row.WindowStart), formatTime(row.WindowEnd), escapeFormula(row.Provider), string(row.Tier),
+		_ = table.Write([]string{formatTime(row.WindowStart), formatTime(row.WindowEnd), export.EscapeFormula(row.Provider), string(row.Tier),
 			strconv.FormatInt(row.ByteCount, 10), strconv.FormatFloat(row.Dollars, 'f', 6, 64)})
 	}
-}
-
-// escapeFormula keeps a spreadsheet from evaluating cell.
-func escapeFormula(cell string) string {
-	if strings.IndexAny(cell, "=+-@") == 0 {
-		return "'" + cell
-	}
-	return cell
 }

@@ -26,9 +26,10 @@ type StatusPrinter struct {
 func (p StatusPrinter) Print(output io.Writer, cluster *status.Cluster) {
 	printSummary(output, cluster)
 	p.printFindings(output, cluster.Findings)
-	if len(cluster.Overrides) > 0 {
+	if len(cluster.Overrides) > 0 && !cluster.MayBeSuperseded {
 		PrintOverrides(output, cluster.Overrides)
 	}
+	printContracts(output, cluster.Contracts)
 	p.printComparisons(output, cluster)
 	p.printPops(output, cluster.Pops)
 	if len(cluster.Channels) > 1 {
@@ -67,7 +68,9 @@ func (p StatusPrinter) printFindings(output io.Writer, findings []status.Finding
 	}
 }
 
-func isHealthyPop(pop status.Pop) bool { return pop.Health == status.PopHealthy && !pop.IsDrained }
+func isHealthyPop(pop status.Pop) bool {
+	return pop.Health == status.PopHealthy && !pop.IsDrained && !pop.IsFailing
+}
 
 func isReadyNode(node status.Node) bool { return !node.IsSilent && node.UnreadyReason == "" }
 
@@ -80,7 +83,11 @@ func printSummary(output io.Writer, cluster *status.Cluster) {
 	if cluster.Freeze.IsFrozen {
 		mode += ", FROZEN"
 	}
-	fmt.Fprintf(output, "Status    %s from %s; settings version %d; mode %s\n", formatTime(cluster.Time), cluster.Source, cluster.SettingsVersion, mode)
+	settings := fmt.Sprintf("version %d; mode %s", cluster.SettingsVersion, mode)
+	if cluster.MayBeSuperseded {
+		settings = fmt.Sprintf("unknown (last %s)", settings)
+	}
+	fmt.Fprintf(output, "Status    %s from %s; settings %s\n", formatTime(cluster.Time), cluster.Source, settings)
 	printAudience(output, cluster)
 	for _, late := range cluster.LateAudiences {
 		fmt.Fprintf(output, "Late logs %s\n", formatLateAudience(cluster.Time, late))
@@ -158,6 +165,10 @@ func printSpend(output io.Writer, cluster *status.Cluster) {
 	default:
 		forecast = status.FormatDollars(budget.ForecastDollars)
 	}
+	if cluster.MayBeSuperseded {
+		fmt.Fprintf(output, "Spend     %s, and so is the cap\n", spent)
+		return
+	}
 	fmt.Fprintf(output, "Spend     %s of a cap of %s (target %s); forecast %s at %s; next window's cap %s\n",
 		spent, status.FormatDollars(budget.CapDollars), status.FormatDollars(budget.TargetDollars),
 		forecast, budget.WindowEnd.Format(time.TimeOnly), status.FormatDollars(budget.NextCapDollars))
@@ -166,7 +177,7 @@ func printSpend(output io.Writer, cluster *status.Cluster) {
 			"as at start-up)\n", status.FormatDollars(budget.EstimatedDollars))
 	}
 	if budget.Coverage.IsCurrent() && budget.EnforcedViewerCount+budget.ManifestViewerCount > 0 {
-		fmt.Fprintf(output, "Limits    %d viewers by a module or a gate, %d only by their manifests\n", budget.EnforcedViewerCount, budget.ManifestViewerCount)
+		fmt.Fprintf(output, "Limits    %d viewers by a module or a gate, %d by shared playlists or only by their manifests\n", budget.EnforcedViewerCount, budget.ManifestViewerCount)
 	}
 }
 
@@ -202,6 +213,11 @@ func printComparison(output io.Writer, title string, comparison *status.Comparis
 			100*o.StallRatio, formatFigure("%.0f%%", 100*o.BitrateViewerHours/o.ViewerHours),
 			formatFigure("%.0f", o.MeanBitrateKbps), formatFigure("%.5f", o.DollarsPerViewerHour))
 	})
+	header = strings.ToUpper(strings.Join(status.FigureHeadings, "\t"))
+	printTable(output, header, comparison.Figures, func(f status.Figure) string { return strings.Join(f.FormatCells(), "\t") })
+	if comparison.EdgeCoverage > 0 && comparison.EdgeCoverage < 0.995 {
+		fmt.Fprintf(output, "On average, %.0f%% of the edges reported.\n", 100*comparison.EdgeCoverage)
+	}
 }
 
 func formatGroup(group status.Group) string {

@@ -32,7 +32,7 @@ func TestStatusShowsWhatLimitsTheAudienceOnlyWhileTheLedgerReports(t *testing.T)
 		var output strings.Builder
 		StatusPrinter{}.Print(&output, cluster)
 		encoded, err := json.Marshal(cluster)
-		if err != nil || strings.Contains(output.String(), "70 viewers by a module or a gate, 30 only by their manifests") != isShown ||
+		if err != nil || strings.Contains(output.String(), "70 viewers by a module or a gate, 30 by shared playlists or only by their manifests") != isShown ||
 			strings.Contains(string(encoded), `"manifest_viewer_count":30`) != isShown {
 			t.Errorf("with the coverage %s, expected isShown = %t in\n%s\n%s (error: %v)", state, isShown, &output, encoded, err)
 		}

@@ -26,6 +26,25 @@ import (
 
 func getLedger(n *node.Node) *ledger.Ledger { return node.GetCore[*ledger.Ledger](n) }
 
+// confirmCurrentLog is confirmLeadership for a query of what is in force, which a quorum of superseded ledgers must not answer.
+// A halted ledger has just been restored, and its log is the one to read before the other nodes start.
+func (s *server) confirmCurrentLog(ctx context.Context) error {
+	if err := s.confirmLeadership(ctx); err != nil {
+		return err
+	}
+	err := s.waitForLedger(ctx, func(l *ledger.Ledger, now clock.Millis) error {
+		if l.GetHalt() != nil {
+			return nil
+		}
+		return l.RequireOtherRoles(now)
+	})
+	if err != nil {
+		return huma.Error503ServiceUnavailable(fmt.Sprintf("nothing was read, because %v; %s; steer settings show %d prints their last settings",
+			err, isolationRemedy, s.host.GetSettings().Version))
+	}
+	return nil
+}
+
 func (s *server) getStatus(context.Context, *struct{}) (*status.Cluster, error) {
 	return s.view.Load().cluster, nil
 }
@@ -44,7 +63,7 @@ func (s *server) getTimeline(_ context.Context, query *timelineQuery) ([]status.
 }
 
 func (s *server) getOverrides(ctx context.Context, _ *struct{}) (overrides []status.Override, _ error) {
-	if err := s.confirmLeadership(ctx); err != nil {
+	if err := s.confirmCurrentLog(ctx); err != nil {
 		return nil, err
 	}
 	s.host.Do(func(now clock.Millis, n *node.Node) {
@@ -73,7 +92,7 @@ func newVersion(encoded *message.Settings) Version {
 }
 
 func (s *server) getHistory(ctx context.Context, _ *struct{}) ([]Version, error) {
-	if err := s.confirmLeadership(ctx); err != nil {
+	if err := s.confirmCurrentLog(ctx); err != nil {
 		return nil, err
 	}
 	history := []Version{}
@@ -88,7 +107,12 @@ type versionQuery struct {
 }
 
 func (s *server) getSettings(ctx context.Context, query *versionQuery) (Version, error) {
-	if err := s.confirmLeadership(ctx); err != nil {
+	confirm := s.confirmCurrentLog
+	if query.Version != 0 {
+		// The answer does not claim that the version is in force, and isolated ledgers need it as the base of a change of the nodes.
+		confirm = s.confirmLeadership
+	}
+	if err := confirm(ctx); err != nil {
 		return Version{}, err
 	}
 	encoded, err := findVersion(s.listVersions(), query.Version)

@@ -31,7 +31,7 @@ func (s *server) getNodeLedgers(context.Context, *struct{}) (NodeLedgers, error)
 }
 
 // CheckLedgerNames returns an error if the newest settings of the edges list every ledger of the client's deployment as removed.
-// No node would follow a restore under those names. The client must have the pki.NodeAPI credential.
+// No node would follow an unsigned restore under those names. The client must have the pki.NodeAPI credential.
 func (c *Client) CheckLedgerNames(ctx context.Context) error {
 	replies, errs := callAll[NodeLedgers](ctx, c.edges, http.MethodGet, pathNodeLedgers, nil)
 	if !slices.Contains(errs, nil) {
@@ -42,5 +42,5 @@ func (c *Client) CheckLedgerNames(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("the edges have settings version %d, which lists every ledger of the deployment file as removed, so they would ignore the restore; "+
-		"use the current file, or give a ledger one of the names %s", newest.SettingsVersion, config.FormatNames(newest.Current))
+		"use the current file, restore with authority.pem in --secrets, or give a ledger one of the names %s", newest.SettingsVersion, config.FormatNames(newest.Current))
 }

@@ -17,6 +17,8 @@ func registerLedgerOperations(r router) {
 	register(queries, route{http.MethodGet, pathIncidents, "getIncidents", "List the incidents of the last 7 days"}, r.getIncidents)
 	register(queries, route{http.MethodGet, pathAudience, "getAudience", "Break down the viewers of cohorts or a PoP"}, r.getAudience)
 	register(queries, route{http.MethodGet, pathDecisions, "getDecisions", "Explain a cohort's decisions"}, r.getDecisions)
+	register(queries, route{http.MethodGet, pathMinutes, "getMinutes", "List the recorded minutes, for steer export"}, r.getMinutes)
+	register(queries, route{http.MethodGet, pathMinutes + pathMinuteSuffix, "getMinute", "Get the record of a minute, for steer export"}, r.getMinute)
 
 	leaderQueries := r.withAccess(readAccess).withLeaderForwarding()
 	register(leaderQueries, route{http.MethodGet, pathSettings, "getSettings", "Get one version of the deployment file"}, r.getSettings)
@@ -24,6 +26,7 @@ func registerLedgerOperations(r router) {
 	register(leaderQueries, route{http.MethodGet, pathOverrides, "getOverrides", "List the active overrides"}, r.getOverrides)
 	register(leaderQueries, route{http.MethodGet, pathSpend, "getSpend", "Get the spend by window and provider"}, r.getSpend)
 	register(leaderQueries, route{http.MethodGet, pathChannelSpend, "getChannelSpend", "Get the estimated spend by window and channel"}, r.getChannelSpend)
+	register(leaderQueries, route{http.MethodGet, pathInvoices, "getInvoices", "Get the providers' invoices of a billing month"}, r.getInvoices)
 	registerRaw(leaderQueries, route{http.MethodGet, pathSpendCSV, "getSpendCSV", "Get the spend as CSV"}, r.getSpendCSV)
 
 	leaderCommands := r.withAccess(writeAccess).withLeaderForwarding()
@@ -41,6 +44,8 @@ func registerLedgerOperations(r router) {
 	nodeCalls := r.withAccess(nodeAccess)
 	register(nodeCalls, route{http.MethodPut, pathNodeFreeze, "setNodeFreeze", "Freeze or unfreeze one node"}, r.setNodeFreeze)
 	register(nodeCalls, route{http.MethodGet, pathNodeHistory, "getNodeHistory", "Get one ledger's incidents and timeline"}, r.getNodeHistory)
+	register(nodeCalls, route{http.MethodGet, pathNodeMinutes, "getNodeMinutes", "List one ledger's recorded minutes"}, r.getMinutes)
+	register(nodeCalls, route{http.MethodGet, pathNodeMinutes + pathMinuteSuffix, "getNodeMinute", "Get one ledger's record of a minute"}, r.getMinute)
 }
 
 // startLedger monitors the deployment until ctx is done, and serves its metrics and the dashboard.

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kiwara.example/steer/internal/admin/metrics"
+	"kiwara.example/steer/internal/admin/minutes"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
@@ -32,6 +33,10 @@ type server struct {
 	// view is the newest result of the monitor, on a ledger.
 	view    atomic.Pointer[view]
 	history statusHistory
+	// recorder sends finishedMinutes, which minutes keeps.
+	recorder        minutes.Recorder
+	finishedMinutes chan minutes.Minute
+	minutes         *minutes.Store
 	// transports holds an *http.Transport for each pki.Identity that the node has called.
 	transports sync.Map
 	// changeMutex makes concurrent changes follow one another.

@@ -42,7 +42,7 @@ func (s *server) listSpendPeriods(ctx context.Context, query *SpendQuery) (perio
 	if until <= from {
 		return nil, nil, huma.Error422UnprocessableEntity(fmt.Sprintf("until %s is not after from %s", formatTime(query.Until), formatTime(query.From)))
 	}
-	if err := s.confirmLeadership(ctx); err != nil {
+	if err := s.confirmCurrentLog(ctx); err != nil {
 		return nil, nil, err
 	}
 	s.host.Do(func(_ clock.Millis, n *node.Node) {

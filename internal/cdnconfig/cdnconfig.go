@@ -39,13 +39,17 @@ const (
 type Options struct {
 	Provider string
 	Target   Target
-	// Pop, unless it is empty, limits an Nginx or Varnish configuration to that PoP.
+	// Pop, unless it is empty, limits the configuration to that PoP.
 	Pop string
 	// Origin serves the media root. Nginx and Varnish need it.
 	Origin *url.URL
 	// Edges, each of the form URL or REGION=URL, and Standby serve shared playlists. Only a provider with those needs them.
 	Edges   []string
 	Standby *url.URL
+}
+
+func (o Options) selects(pop config.Pop) bool {
+	return pop.Provider == o.Provider && (o.Pop == "" || pop.Name == o.Pop)
 }
 
 //go:embed templates
@@ -64,7 +68,9 @@ type templateData struct {
 	DirectoryDepth int
 	Keys           []signing.Key
 	Servers        []server
-	Origin         endpoint
+	// Probes are served without a token.
+	Probes []probe
+	Origin endpoint
 	// Playlists is nil unless the provider has shared playlists.
 	Playlists *playlistOrigins
 }
@@ -114,6 +120,9 @@ func Write(output io.Writer, deployment *config.Deployment, secretsDirectory str
 			return err
 		}
 	}
+	if data.Probes, err = listProbes(deployment.Pops, options); err != nil {
+		return err
+	}
 	if provider.Signing.IsEnabled() {
 		keys, err := signing.ReadKeys(secretsDirectory, deployment.Providers[index:index+1], nil)
 		if err != nil {
@@ -162,7 +171,7 @@ func parseEndpoint(text string) (endpoint, error) {
 // listServers returns each host of the selected PoPs once. A host that several PoPs share belongs to the first.
 func listServers(pops []config.Pop, options Options) (servers []server, err error) {
 	for _, pop := range pops {
-		if pop.Provider != options.Provider || options.Pop != "" && pop.Name != options.Pop {
+		if !options.selects(pop) {
 			continue
 		}
 		if !popNamePattern.MatchString(pop.Name) {

@@ -121,7 +121,9 @@ func TestSharedPlaylistsNeedUsableOrigins(t *testing.T) {
 		`"https://a" is not`:                    {Nginx, "http://a https://a"},
 		"several host names":                    {Nginx, "https://a https://b"},
 		"Varnish has no TLS":                    {Varnish, "https://a"},
-		"only the configurations":               {Fastly, "https://a"},
+		`.ssl_sni_hostname = "a"`:               {Fastly, "https://a"},
+		`The origin "edges0": https://a,`:       {CloudFront, "https://a"},
+		"a CloudFront origin has one":           {CloudFront, "http://a http://b"},
 	} {
 		origin := &url.URL{Scheme: "http", Host: "origin.example"}
 		var output strings.Builder

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"kiwara.example/steer/internal/config"
@@ -30,16 +31,22 @@ type edgeRegion struct {
 // GetFirstEdge returns an edge, whose scheme all have.
 func (p *playlistOrigins) GetFirstEdge() endpoint { return p.Regions[0].Edges[0] }
 
+// FormatGroupPattern returns a regular expression that matches the names of the groups of p.Regions.
+func (p *playlistOrigins) FormatGroupPattern() string {
+	indexes := make([]string, len(p.Regions))
+	for position, region := range p.Regions {
+		indexes[position] = strconv.Itoa(region.Index)
+	}
+	return `g(?:` + strings.Join(indexes, "|") + `)-\d+-\d+-\d+`
+}
+
 // buildPlaylistOrigins returns the origins of the PoPs of servers.
 func buildPlaylistOrigins(deployment *config.Deployment, secretsDirectory string, options Options, servers []server) (origins *playlistOrigins, err error) {
-	if options.Target != Nginx && options.Target != Varnish {
-		return nil, fmt.Errorf("provider %q has shared_playlists, which only the configurations for nginx and varnish have; docs/shared-playlists.md has the rules for another CDN", options.Provider)
-	}
 	if len(options.Edges) == 0 || options.Standby == nil {
 		return nil, fmt.Errorf("provider %q has shared_playlists, so it needs --edges and --standby", options.Provider)
 	}
-	if options.Target == Varnish && slices.ContainsFunc(servers, func(s server) bool { return s.Pop != servers[0].Pop }) {
-		return nil, errors.New("a Varnish with shared_playlists serves one PoP; name it with --pop")
+	if options.Target != Nginx && slices.ContainsFunc(servers, func(s server) bool { return s.Pop != servers[0].Pop }) {
+		return nil, fmt.Errorf("with shared_playlists, a configuration for %s serves one PoP; name it with --pop", options.Target)
 	}
 	origins = &playlistOrigins{PathPrefix: playlists.PathPrefix}
 	if origins.Standby, err = parseEndpoint(options.Standby.String()); err != nil {
@@ -50,6 +57,9 @@ func buildPlaylistOrigins(deployment *config.Deployment, secretsDirectory string
 	}
 	if options.Target == Varnish && (origins.Standby.Scheme == "https" || origins.GetFirstEdge().Scheme == "https") {
 		return nil, errors.New("--edges or --standby has https, but Varnish has no TLS; name a local proxy with http://")
+	}
+	if options.Target == CloudFront && slices.ContainsFunc(origins.Regions, func(r edgeRegion) bool { return len(r.Edges) > 1 }) {
+		return nil, errors.New("--edges has several URLs for a region, but a CloudFront origin has one; give its public name, which may have many addresses")
 	}
 	origins.Token, err = pki.ReadToken(secretsDirectory, pki.NewProviderCredential(options.Provider))
 	return origins, err
@@ -79,7 +89,7 @@ func listEdgeRegions(t *topology.Topology, edges []string, servers []server) (re
 		case len(own) == 0:
 			return nil, fmt.Errorf("region %q has no URL, although its viewers may use this provider", region.Name)
 		case scheme == "https" && slices.ContainsFunc(own, func(edge endpoint) bool { return edge.Hostname() != own[0].Hostname() }):
-			return nil, fmt.Errorf("region %q has several host names, but nginx verifies one; give its public name, which may have many addresses", region.Name)
+			return nil, fmt.Errorf("region %q has several host names, but a CDN verifies one; give its public name, which may have many addresses", region.Name)
 		default:
 			regions = append(regions, edgeRegion{Index: index, Edges: own})
 		}

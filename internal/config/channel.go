@@ -39,7 +39,12 @@ type Encoding struct {
 	PeakRatio float64 `yaml:"peak_ratio,omitempty"`
 	// ReloadKbps is the bitrate at which a player reloads its playlists or its MPD.
 	ReloadKbps int `yaml:"reload_kbps,omitempty"`
+	// RequestsPerSegment is the requests of a player in each segment duration. Read it with GetRequestsPerSegment.
+	RequestsPerSegment int `yaml:"requests_per_segment,omitempty"`
 }
+
+// GetRequestsPerSegment defaults to a video and an audio segment, and a reload of the playlist of each.
+func (e Encoding) GetRequestsPerSegment() int { return cmp.Or(e.RequestsPerSegment, 4) }
 
 // GetPeakRatio returns PeakRatio with its default applied.
 func (e Encoding) GetPeakRatio() float64 { return cmp.Or(e.PeakRatio, 1) }
@@ -49,6 +54,7 @@ func validateEncoding(f field, encoding Encoding) {
 	requireRange(f.at("overhead_ratio"), encoding.OverheadRatio, 0, 1)
 	requireRange(f.at("peak_ratio"), encoding.GetPeakRatio(), 1, 10)
 	requireRange(f.at("reload_kbps"), encoding.ReloadKbps, 0, 100_000)
+	requireRange(f.at("requests_per_segment"), encoding.GetRequestsPerSegment(), 1, 64)
 }
 
 // ListChannels returns every channel with its inherited values. That of the top-level ladder_kbps, if any, is the first.
@@ -63,6 +69,7 @@ func (d *Deployment) ListChannels() (channels []Channel) {
 		encoding.OverheadRatio = cmp.Or(encoding.OverheadRatio, d.Encoding.OverheadRatio)
 		encoding.PeakRatio = cmp.Or(encoding.PeakRatio, d.Encoding.PeakRatio)
 		encoding.ReloadKbps = cmp.Or(encoding.ReloadKbps, d.Encoding.ReloadKbps)
+		encoding.RequestsPerSegment = cmp.Or(encoding.RequestsPerSegment, d.Encoding.RequestsPerSegment)
 		player := &channels[index].Player
 		player.SegmentDuration = cmp.Or(player.SegmentDuration, d.Player.SegmentDuration)
 		player.MaxBuffer = cmp.Or(player.MaxBuffer, d.Player.MaxBuffer)

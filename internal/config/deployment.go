@@ -98,15 +98,18 @@ const (
 
 // Provider is a delivery network.
 type Provider struct {
-	Name       string  `yaml:"name"`
-	Tier       Tier    `yaml:"tier"`
-	PricePerGB float64 `yaml:"price_per_gb"`
+	Name       string   `yaml:"name"`
+	Tier       Tier     `yaml:"tier"`
+	PricePerGB float64  `yaml:"price_per_gb"`
+	Contract   Contract `yaml:"contract,omitempty"`
 	// ShareLimit is the largest share of a cohort that the planner assigns to the provider. 0 means no limit.
 	ShareLimit float64 `yaml:"share_limit,omitempty"`
 	Gate       Gate    `yaml:"gate,omitempty"`
 	Signing    Signing `yaml:"signing,omitempty"`
 	// SharedPlaylists means that the provider gets the playlists of players without the module from the edges.
 	SharedPlaylists bool `yaml:"shared_playlists,omitempty"`
+	// LogDelay is the time after which every line of the provider's log has reached an edge, so that the log serves as its meter. 0 is unknown.
+	LogDelay time.Duration `yaml:"log_delay,omitempty"`
 }
 
 // Region is a group of viewers and PoPs.

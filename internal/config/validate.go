@@ -53,6 +53,7 @@ func (d *Deployment) Validate() error {
 	v.validateSharedPlaylists()
 	v.validateCohorts()
 	v.validatePops()
+	v.validateContracts()
 	v.validateAudience()
 	v.validateLogFormats()
 	v.validateNodes()
@@ -83,6 +84,7 @@ func (v *validator) validateProviders() {
 			"%q is not one of standard, premium", provider.Tier)
 		requireRange(f.at("price_per_gb"), provider.PricePerGB, minDollars, maxPricePerGB)
 		requireRange(f.at("share_limit"), provider.ShareLimit, 0, 1)
+		requireRange(f.at("log_delay"), provider.LogDelay, 0, time.Hour)
 		f.at("gate").require(slices.Contains([]Gate{"", GateSelfRun, GateEdgeCompute}, provider.Gate),
 			"%q is not one of self-run, edge-compute", provider.Gate)
 	}
@@ -134,8 +136,11 @@ func (v *validator) validatePops() {
 			requireRange(f.at("price_per_gb"), pop.PricePerGB, minDollars, maxPricePerGB)
 		}
 		if pop.CapacityKbps != 0 || pop.Headroom != 0 || pop.HeadroomKbps != 0 {
-			requireRange(f.at("capacity_kbps"), pop.CapacityKbps, 1, maxDeclaredKbps)
-			requireRange(f.at("headroom"), pop.Headroom, 1, maxDeclaredHeadroom)
+			const missing = "is missing or 0, but a declared PoP needs both capacity_kbps and headroom"
+			f.at("capacity_kbps").require(pop.CapacityKbps != 0, missing)
+			f.at("headroom").require(pop.Headroom != 0, missing)
+			requireRange(f.at("capacity_kbps"), pop.CapacityKbps, 0, maxDeclaredKbps)
+			requireRange(f.at("headroom"), pop.Headroom, 0, maxDeclaredHeadroom)
 			requireRange(f.at("headroom_kbps"), pop.HeadroomKbps, 0, maxDeclaredKbps)
 		}
 	}

@@ -64,6 +64,7 @@ func (c *Controller) growShards(count int) {
 
 // Reconfigure implements role.Core.
 func (c *Controller) Reconfigure(now clock.Millis, updated *settings.Settings) {
+	isNewGeneration := updated.GetGeneration() != c.env.Settings.GetGeneration()
 	c.env.Settings = updated
 	c.model = spending.NewCostModel(updated.Topology)
 	c.growShards(len(updated.Topology.Shards))
@@ -71,6 +72,9 @@ func (c *Controller) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	for _, l := range c.leaders {
 		if l != nil {
 			l.resetPlanner()
+			if isNewGeneration {
+				l.seller.LeaveGeneration()
+			}
 		}
 	}
 }

@@ -31,13 +31,26 @@ type stateMachine struct {
 	observe RecordObserver
 }
 
-// RecordObserver receives each entry of a shard but its sales of credit, with the leases that it issued. record is empty if it does not decode.
-type RecordObserver func(entry replica.Entry, record *message.ShardRecord, issued []*message.Lease)
+// RecordObserver receives each entry of a shard but its sales of credit, with the leases and group decisions that it issued.
+// record is empty if it does not decode.
+type RecordObserver func(entry replica.Entry, record *message.ShardRecord, issued []*message.Lease, groupDecisions []*message.GroupDecision)
 
-// NewStateMachine returns a shard's state machine, for the replay of an audit log. observe may be nil.
-func NewStateMachine(observe RecordObserver) replica.StateMachine {
-	return &stateMachine{state: lease.NewState(), observe: observe}
+// Replay is a shard's state machine for the readers of an audit log.
+type Replay struct{ stateMachine }
+
+// NewStateMachine returns an empty Replay. observe may be nil.
+func NewStateMachine(observe RecordObserver) *Replay {
+	return &Replay{stateMachine{state: lease.NewState(), observe: observe}}
 }
+
+// ListLeases returns the leases in force, which the caller must not modify.
+func (r *Replay) ListLeases() []*message.Lease { return r.state.Leases() }
+
+// GetGroups returns the decisions for shared playlists.
+func (r *Replay) GetGroups() *group.Log { return &r.groups }
+
+// GetLastBatch returns the last record that counted as a batch, or nil if none has since the snapshot.
+func (r *Replay) GetLastBatch() *message.ShardRecord { return r.lastRecord }
 
 func newStateMachine() *stateMachine { return &stateMachine{state: lease.NewState()} }
 
@@ -53,7 +66,7 @@ func (m *stateMachine) Apply(entry replica.Entry) {
 		}
 		return
 	}
-	wasHalted := m.state.HaltReason() != ""
+	wasHalted, groupSequence := m.state.HaltReason() != "", m.groups.GetSequence()
 	issued, accepted := m.state.Apply(entry.Term, record)
 	if m.state.HaltReason() != "" {
 		// The lost history may have sold any part of the slice.
@@ -70,7 +83,7 @@ func (m *stateMachine) Apply(entry replica.Entry) {
 		m.groups.Resume(entry.Term, m.state.BatchNumber(), clock.Millis(record.Resume.AtMs))
 	}
 	if m.observe != nil {
-		m.observe(entry, record, issued)
+		m.observe(entry, record, issued, m.groups.ListAfter(groupSequence))
 	}
 }
 

@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -92,6 +93,13 @@ func (e *Edge) weighArrival(report *player.Report, pop topology.PopID, minKbps, 
 	return kbps, hasToken
 }
 
+// AwaitsTokens reports whether a joiner of cohort has just lacked an admission token that a pop-agent can still grant.
+func (e *Edge) AwaitsTokens(now clock.Millis, cohort topology.CohortID) bool {
+	return slices.ContainsFunc(e.env.Settings.Topology.Regions[cohort.Region()].Pops, func(pop topology.PopID) bool {
+		return e.tokens.pops[pop].shortageAt == now && e.tokens.GetSpareCount(pop) > 0 && !e.tokens.HasToken(pop)
+	})
+}
+
 // IsPathAllowed implements polling.Core.
 func (e *Edge) IsPathAllowed(now clock.Millis, state *playback.State) bool {
 	return e.env.Settings.IsPopAllowed(now, state.Cohort, state.Path)
@@ -106,7 +114,7 @@ func (e *Edge) RepeatMove(now clock.Millis, state *playback.State) bool {
 	pops := e.env.Settings.Topology.Pops
 	report := player.Report{Cohort: state.Cohort, Kind: state.Kind, Channel: state.Channel, MaxKbps: state.MaxKbps}
 	to, from := &pops[state.Path], &pops[state.PreviousPath]
-	if (to.Price > from.Price || to.Premium && !from.Premium) && !e.prepareRequest(now, s, &report, e.leases.findCohort(state.Cohort), false).MayRaise() {
+	if (to.Price > from.Price || to.RequestPrice > from.RequestPrice || to.Premium && !from.Premium) && !e.prepareRequest(now, s, &report, e.leases.findCohort(state.Cohort), false).MayRaise() {
 		return false
 	}
 	kbps := state.Ceiling.Kbps
@@ -145,6 +153,9 @@ func (t *tokenTable) spend(pop topology.PopID, kbps uint32) arrivalLimit {
 	t.unspentCount--
 	t.spentAt = t.now
 	tokens.usedCount++
+	if t.isJoining {
+		tokens.joiners.removeOne()
+	}
 	tokens.usedKbps += int64(kbps)
 	tokens.spareCount = max(tokens.spareCount-1, 0)
 	tokens.spareKbps = max(tokens.spareKbps-int64(kbps), 0)

@@ -31,7 +31,7 @@ func (e *Edge) countChannelSession(s *session) {
 	if int(viewer.Pop) < len(t.Pops) {
 		total := &e.channels.totals[s.channel]
 		viewer.AddTo(&total.audience, t, 1)
-		total.usedRate += t.Pops[viewer.Pop].Price.RateAt(s.charge.GetUsedKbps())
+		total.usedRate += s.charge.ComputeUsedRate(t, viewer.Pop)
 	}
 }
 

@@ -45,4 +45,53 @@
 // The edges of a region exchange their health. An edge redirects its players to a peer while it starts or stops
 // (handover.go), or when that peer reaches more of the other roles (peers.go). A session takes its grant along, so no
 // money has to move with it.
+//
+// # Dating a report
+//
+// A report's echo names the clock of the edge that issued it. If no link has recently proven that clock, the edge drops
+// the measurement and counts the ceiling as expired. A starting edge therefore leaves requests waiting, for at most 2
+// s, until a pop-agent and a peer have told it which clocks they know.
+//
+// Every summary and price names the oldest measurement behind it, and a batch names the oldest of those. An edge uses a
+// lease as fresh for 14 s from that time, which leaves 1 s of the promised 15 s for clock offsets.
+//
+// A second tab starts from the ceiling of the first. The joiners of a held lease may use every PoP that the present
+// overrides allow, at the held ceiling. They get a premium PoP only if no standard one is allowed.
+//
+// # Overload
+//
+// An edge is overloaded while its logic is over 70% busy, an event loop or the process's processors are over 85% busy,
+// a batch waits 250 ms, or a handshake 850 ms. Time spent waiting for a processor counts as busy. Its memory may then
+// double.
+//
+//   - First, it handles one report per session and report interval. The others of a batch get an empty
+//     directive: no ceiling and no move. Joins, departures and reports of failed requests are always handled. Shown by:
+//     steer_edge_skipped_reports_total.
+//   - Then it stretches the interval, up to half the directive hold, and gives each player a time for its
+//     next report that spreads the load evenly. Shown by: steer_edge_report_interval_seconds.
+//   - At last it refuses a batch that has waited 500 ms. That has status 503.
+//
+// The interval shrinks by 10% a second once the load allows it, and the overload ends when all reports have fitted for
+// 2 s. An edge also samples the events of a shard above 2 million a second. No total changes.
+//
+// # Pools
+//
+// A member is named POOL@NAME, with a random name unless you give a unique --name. Each node knows the members that it
+// hears.
+//
+//   - A member starts: It answers no player until it has the settings and the freeze of every ledger, pop-agent and
+//     controller that it reaches. It waits 2 s for all of them, and then needs one.
+//   - It gets SIGTERM: It hands over like a named edge. The nodes forget it 2 s after its exit.
+//   - It is killed or cut off: steer status shows it as silent, and steer freeze as unconfirmed, for 15 s. Then it is
+//     forgotten, and its viewers count only where they reconnect.
+//   - It reaches fewer roles than another member: It fails /readyz and closes its connections. An outage of a whole
+//     role leaves all members ready.
+//   - The pool has no member: The pool counts as one silent edge.
+//
+// Members do not talk to each other. Their pop-agents and controllers store the freeze, and relay it, the best member's
+// health and the list of live edges. Give the pop-agents an admin_address, so that steer freeze works without the
+// ledgers.
+//
+// A member connects to the other nodes, which reply on that connection. Only the ledgers call it, at --admin-address,
+// for the audience's breakdown and the preview of a change.
 package edge

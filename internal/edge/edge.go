@@ -24,6 +24,7 @@ type Edge struct {
 	leases     *leaseTable
 	tokens     *tokenTable
 	peers      *peerTracker
+	liveEdges  map[topology.RegionID]regionEdges
 	clocks     clockTable
 	sessions   sessionTable
 	extensions extensionPool
@@ -41,6 +42,7 @@ type Edge struct {
 	statistics sessionStatistics
 	usage      usageReporter
 	channels   channelTotals
+	experience experienceCounter
 	isFrozen   bool
 }
 
@@ -62,13 +64,15 @@ type Counters struct {
 // New returns an edge. observer may be nil.
 func New(env role.Environment, observer Observer) *Edge {
 	e := &Edge{
-		env:       env,
-		leases:    newLeaseTable(env, observer),
-		tokens:    newTokenTable(env),
-		peers:     newPeerTracker(env),
-		clocks:    newClockTable(env.Incarnation),
-		sessions:  newSessionTable(env.Incarnation),
-		forwarder: telemetry.NewForwarder(env),
+		env:        env,
+		leases:     newLeaseTable(env, observer),
+		tokens:     newTokenTable(env),
+		peers:      newPeerTracker(env),
+		liveEdges:  map[topology.RegionID]regionEdges{},
+		clocks:     newClockTable(env.Incarnation),
+		sessions:   newSessionTable(env.Incarnation),
+		forwarder:  telemetry.NewForwarder(env),
+		experience: newExperienceCounter(env),
 	}
 	e.channels.totals = make([]channelTotal, len(env.Settings.Topology.Channels))
 	e.Handler = polling.NewHandler(e)
@@ -107,6 +111,7 @@ func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 		}
 	case *message.TokenGrants:
 		e.clocks.recordProven(now, m.ObservedClocks...)
+		e.recordLiveEdges(now, m.LiveEdges)
 		e.tokens.accept(now, from, m, e.dispatcher.RecordSignal)
 	case *message.Credit:
 		e.limiter.Accept(now, from, m)

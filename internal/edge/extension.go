@@ -95,6 +95,9 @@ func (e *Edge) ListPathways(now clock.Millis, state *playback.State, first topol
 	// A session without a grant is unsteered or waiting to join, and is charged when it reports a path.
 	allowsUngated := state.Kind == player.Module || state.Ceiling.CoversManifest || state.Ceiling.Kbps == 0
 	pathways := e.dispatcher.ListFallbacks(now, state.Session, state.Cohort, current, first, allowsUngated)
+	if state.Kind != player.Module && state.Ceiling.Kbps != 0 && e.env.Settings.IsSteered(state.Session) {
+		pathways = e.dispatcher.AddPremiumFallback(now, state.Session, state.Cohort, pathways)
+	}
 	// If Shaka Player parses an MPD while it has one pathway, it reloads the MPD only from there, whatever later replies list.
 	if state.Kind == player.Standard && !mayBeDASH {
 		return e.dispatcher.RemoveClosedGates(pathways)

@@ -59,3 +59,19 @@ func TestPeerDoesNotUndoAGatesPushedCutWithoutTelemetry(t *testing.T) {
 		}
 	}
 }
+
+func TestLateReportOfAModuleDoesNotReplaceTheGrantAtItsGate(t *testing.T) {
+	for delay, expectedCount := range map[clock.Millis]int{0: 1, 20 * clock.Second: 0} {
+		f := newFixture(1)
+		f.changeSettings(t, func(d *config.Deployment) { d.Providers[0].Gate = config.GateSelfRun })
+		f.advance(delay)
+		f.grantMoney()
+		f.applyCeiling(t, 2000)
+		report := f.buildPlayingReport(1)
+		report.HeldIssuedAt -= delay
+		f.exchange(report)
+		if pushes := f.edge.TakeGatePushes(); len(pushes) != expectedCount {
+			t.Errorf("after a delay of %d ms the gate got %v, expected %d pushes", delay, pushes, expectedCount)
+		}
+	}
+}

@@ -13,7 +13,7 @@ const (
 	startTimeout = 5 * clock.Second
 )
 
-// handover sends joiners to peers while an edge starts, and all sessions while it stops. No money moves, because a peer
+// handover sends joiners to peers while an edge starts, and all sessions while it stops. No credit moves, because a peer
 // honours their grants.
 type handover struct {
 	isStarting, isDraining bool
@@ -36,6 +36,7 @@ func (e *Edge) HandOver(now clock.Millis) (isDone bool) {
 	isDone = e.sessions.count == 0 || now >= doneAt
 	if isDone {
 		e.tokens.close(now)
+		e.limiter.Close(now)
 	}
 	return isDone
 }

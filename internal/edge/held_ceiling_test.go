@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -308,5 +309,41 @@ func TestDrainWithoutTelemetryWaitsForTokensThatCostAtMostOneRung(t *testing.T) 
 	v.arrivalKbps = 1100
 	if kbps := v.play(0, 10); kbps != 1100 || v.state.Path == drainedPop {
 		t.Errorf("the ceiling is %d kbit/s on PoP %d with tokens for 1100, expected 1100 on another PoP than %d", kbps, v.state.Path, drainedPop)
+	}
+}
+
+func TestFailoverWithLittleHeadroomLowersAHeldCeilingByOneRung(t *testing.T) {
+	v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), player.Module, raiseBlockers["no telemetry"])
+	v.failingPops = append(v.failingPops, v.state.Path)
+	for _, tokenKbps := range []int64{730, 1100} {
+		v.arrivalKbps = tokenKbps
+		v.advance(2 * clock.Second)
+		p := v.buildPoll()
+		p.Measurement.ErrorCount = 2
+		kbps := v.send(0, p)
+		if hasMoved := v.state.Path != v.failingPops[0]; kbps < 1100 || hasMoved != (tokenKbps == 1100) {
+			t.Errorf("tokens for %d kbit/s give a ceiling of %d, and hasMoved=%t; expected a move only at 1100", tokenKbps, kbps, hasMoved)
+		}
+	}
+}
+
+func TestFailoverToAPremiumGateIsPaidOnlyWhileTheCostMayRise(t *testing.T) {
+	const premiumPop = 2
+	blockers := maps.Clone(raiseBlockers)
+	blockers["nothing"] = func(*regionFixture) {}
+	for name, block := range blockers {
+		v := startHeldViewer(t, newRegionFixture(newGatedDeployment()), player.Standard, block)
+		v.play(0, 4)
+		pathways := v.edges[0].ListPathways(v.now, &v.state, v.state.Path, true)
+		if list := pathways.List(); list[len(list)-1] != premiumPop {
+			t.Errorf("%s: the pathways are %v, expected the premium PoP last", name, list)
+		}
+		v.advance(2 * clock.Second)
+		p := v.buildPoll()
+		p.Pathway = premiumPop
+		v.send(0, p)
+		if isPaid := v.state.PricedPath == premiumPop; isPaid != (name == "nothing") {
+			t.Errorf("with %s as the blocker of raises, isPaid=%t", name, isPaid)
+		}
 	}
 }

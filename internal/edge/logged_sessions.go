@@ -6,21 +6,41 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// regionEdges is the longest recent list of a region's edges from any pop-agent. One that has just started knows fewer.
+type regionEdges struct {
+	clocks     []uint32
+	receivedAt clock.Millis
+}
+
+func (e *Edge) recordLiveEdges(now clock.Millis, regions []*message.RegionEdges) {
+	for _, listed := range regions {
+		region := topology.RegionID(listed.Region)
+		if known := e.liveEdges[region]; len(listed.Clocks) >= len(known.clocks) || now-known.receivedAt > cutOffTimeout {
+			e.liveEdges[region] = regionEdges{listed.Clocks, now}
+		}
+	}
+}
+
 // OwnsLoggedSession implements polling.Core. The owner is the process that issued token, which has counted the session since its join.
-// Once that is unreachable, the region's edges choose one by rendezvous hashing. The members of a pool do not know each other, so a
-// region with a pool chooses none.
+// Once that is unreachable, the region's edges choose one by a hash. The members of a pool know each other only from the pop-agents.
 func (e *Edge) OwnsLoggedSession(now clock.Millis, token *playback.State) bool {
 	if token.Ceiling.Clock == e.clocks.Own {
 		return true
 	}
 	t := e.env.Settings.Topology
 	edges := t.Regions[token.Cohort.Region()].Edges
-	if now-e.env.StartedAt <= cutOffTimeout || !slices.Contains(edges, e.env.Self) || slices.ContainsFunc(edges, t.IsPool) {
+	if slices.ContainsFunc(edges, t.IsPool) {
+		live := e.liveEdges[token.Cohort.Region()].clocks
+		_, isIssuerLive := slices.BinarySearch(live, uint32(token.Ceiling.Clock))
+		return len(live) > 0 && !isIssuerLive && live[mixBits(token.Session)%uint64(len(live))] == uint32(e.clocks.Own)
+	}
+	if now-e.env.StartedAt <= cutOffTimeout || !slices.Contains(edges, e.env.Self) {
 		return false
 	}
 	computeRank := func(edge topology.NodeID) uint64 { return mixBits(token.Session ^ xxhash.Sum64String(string(edge))) }
@@ -38,6 +58,7 @@ func (e *Edge) CountLoggedSession(now clock.Millis, report *player.Report) {
 		return
 	}
 	e.observeMeasurement(now, report)
+	e.recordProgress(now, s, report)
 	s.reportedAt, s.channel = now, report.Channel
 	s.playback.update(report, e.env.Settings.IsSteered(s.id))
 }

@@ -132,5 +132,5 @@ func TestPassivePlayerOfAReplicatedLogCountsAfterItsPoolMemberHasEnded(t *testin
 	if acceptedCount := a.play(clock.Minute); acceptedCount > 1 {
 		t.Errorf("%d edges accepted the line, expected at most 1", acceptedCount)
 	}
-	require.ExpectedFailure(t, "passive-players-of-an-ended-member", a.checkCount(1))
+	require.NoError(t, a.checkCount(1))
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/dispatch"
 	"kiwara.example/steer/internal/protocol/lease"
@@ -33,6 +34,15 @@ func (e *Edge) overrule(now clock.Millis, s *session, request *dispatch.Request,
 		proposal = dispatch.Proposal{StayRung: topRung, MoveTo: topology.NoPop, MoveRung: topRung, NeedsUngatedFallback: proposal.NeedsUngatedFallback}
 		if request.Report.Path == topology.NoPop {
 			proposal.MoveTo = e.selectDefaultPop(now, request)
+		}
+		// The arms of a canary share one cap. If only the steered one followed the spend price, it would pay for the other's bitrate.
+		pop := proposal.MoveTo
+		if pop == topology.NoPop {
+			pop = request.Report.Path
+		}
+		if !e.isFrozen && current.Topology.Deployment.Steering.Mode == config.ModeCanary && pop != topology.NoPop {
+			proposal.StayRung = min(topRung, e.dispatcher.FindBudgetRung(now, request, pop))
+			proposal.MoveRung = proposal.StayRung
 		}
 	}
 	limitKbps := cmp.Or(uint32(request.Report.MaxKbps), math.MaxUint32)

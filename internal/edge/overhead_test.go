@@ -1,28 +1,17 @@
 package edge
 
 import (
-	"errors"
-	"fmt"
 	"math"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/edge/polling"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
-	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
-	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
 func TestEdgePaysForTheManifestsOfAModuleWithoutAGate(t *testing.T) {
-	require.NoError(t, checkManifestCharges(t, true))
-	require.ExpectedFailure(t, "short_first_overhead_charge", checkManifestCharges(t, false))
-}
-
-// checkManifestCharges returns an error if the overhead is charged too often. hasFullPool keeps the pool from limiting the length of a charge.
-func checkManifestCharges(t *testing.T, hasFullPool bool) (violation error) {
 	ladder := roletest.NewDeployment().LadderKbps
 	for name, c := range map[string]struct {
 		deployment   *config.Deployment
@@ -36,11 +25,6 @@ func checkManifestCharges(t *testing.T, hasFullPool bool) (violation error) {
 		"without the module": {roletest.NewDeployment(), player.Standard, 200, 0},
 	} {
 		v := newRegionFixture(c.deployment).join(c.kind)
-		if hasFullPool {
-			v.edges[0].Receive(v.now, roletest.ShardLeader, &message.Credit{
-				Incarnation: 1, RequestMs: int64(v.now) + 1, Schedule: spending.NewConstant(roletest.AmpleRate).Encode(),
-			})
-		}
 		chargeCount := 0
 		for range 60 {
 			v.advance(2 * clock.Second)
@@ -57,8 +41,7 @@ func checkManifestCharges(t *testing.T, hasFullPool bool) (violation error) {
 			}
 		}
 		if chargeCount > 4 {
-			violation = errors.Join(violation, fmt.Errorf("%s: %d charges in 120 s, expected at most 4", name, chargeCount))
+			t.Errorf("%s: %d charges in 120 s, expected at most 4", name, chargeCount)
 		}
 	}
-	return violation
 }

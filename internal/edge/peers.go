@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/message"
@@ -16,6 +17,8 @@ const (
 	// cutOffTimeout is the time without a message after which a role or a peer counts as unreachable.
 	cutOffTimeout  = 3 * clock.Second
 	healthInterval = clock.Second / 2
+	// suspicionTimeout replaces cutOffTimeout for a session that waits for an admission token, and so loses nothing by a move.
+	suspicionTimeout clock.Millis = 750
 	// healthierDelay is how long a peer must stay healthier. It exceeds the time by which two edges differ in noticing
 	// an outage or a recovery that affects both.
 	healthierDelay clock.Millis = 1500
@@ -121,6 +124,15 @@ func (p *peerTracker) sendToAll(payload proto.Message) {
 // shouldRedirectJoiners reports whether no shard has sold the edge anything, while a peer has credit.
 func (e *Edge) shouldRedirectJoiners(now clock.Millis) bool {
 	return !e.limiter.HasSupplier() && slices.ContainsFunc(e.peers.peers, func(other peer) bool { return other.isAvailable(now) && other.report.HasCredit })
+}
+
+// needsPeersTokens reports whether a session that gets no move from path should ask another edge for one. That is so if it
+// cannot stay, and the edge lacks most of its pop-agents while most of its peers may reach them.
+func (e *Edge) needsPeersTokens(now clock.Millis, path topology.PopID) bool {
+	if path != topology.NoPop && !e.dispatcher.IsPopFailing(path) || !e.tokens.lacksMostAgents(now, suspicionTimeout) {
+		return false
+	}
+	return 2*sliceutil.CountMatches(e.peers.peers, func(other peer) bool { return !other.isReachable(now) || other.report.HasTokens }) > len(e.peers.peers)
 }
 
 // SendToPeers sends payload to each node of topology.ListEdgePeers.

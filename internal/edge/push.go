@@ -100,7 +100,9 @@ func (e *Edge) isDirectiveRedundant(now clock.Millis, s *session, state *pushSta
 	if report.Flags&player.AcceptsPush == 0 || report.Path == topology.NoPop {
 		return false
 	}
-	if state.mayHaveCrossedMove(now, s, report) {
+	// The player would discard the reply to a report that has queued for so long, but its gate would take the cut of limitByPush.
+	hasQueued := report.HeldIssuedAt != 0 && now-max(report.HeldIssuedAt, report.MeasuredAt()) > player.IdleTimeout
+	if state.mayHaveCrossedMove(now, s, report) || hasQueued && now-state.grantedAt <= player.IdleTimeout {
 		return true
 	}
 	isUnchanged := proposal.MoveTo == topology.NoPop && e.getLadder(report)[proposal.StayRung] == state.grant.Kbps

@@ -106,7 +106,11 @@ func (f *regionFixture) renewPermissions(e *Edge) {
 		TelemetryOldestMs: now, BudgetConfirmed: !f.isLedgerDown, Leases: []*message.Lease{f.lease},
 	})
 	for _, link := range e.tokens.agents {
-		grants := &message.TokenGrants{EdgeIncarnation: e.env.Incarnation, RequestMs: now}
+		grants := &message.TokenGrants{EdgeIncarnation: e.env.Incarnation, RequestMs: now, LiveEdges: []*message.RegionEdges{{}}}
+		for _, live := range f.edges {
+			grants.LiveEdges[0].Clocks = append(grants.LiveEdges[0].Clocks, uint32(live.clocks.Own))
+		}
+		slices.Sort(grants.LiveEdges[0].Clocks)
 		for _, pop := range link.pops {
 			var signal *message.PopSignal
 			if slices.Contains(f.failingPops, pop) {

@@ -73,6 +73,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 	e.applyGroupCeiling(report, report.Path)
 	e.noteArrival(now, s, report)
 	isFresh := hasFreshMeasurement(now, report)
+	e.recordProgress(now, s, report)
 	s.reportedAt = now
 	measured := isFresh && report.Path != topology.NoPop
 	annotation := e.dispatcher.Observe(now, &s.dispatch, report, measured)
@@ -94,18 +95,23 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 	}
 	request := e.prepareRequest(now, s, report, current, measured)
 	request.ResumedPop = resumedPop
+	e.tokens.isJoining = report.Path == topology.NoPop
 	proposal := e.dispatcher.Decide(now, &s.dispatch, request)
 	if isGuarded {
 		e.answerReport(now, s, request, e.overrule(now, s, request, proposal), directive)
-		e.recordDirective(now, s, report, directive, proposal.ReviewAt)
+		if !isAbandoned(now, report) {
+			e.recordDirective(now, s, report, directive, proposal.ReviewAt)
+		}
 	}
+	e.tokens.isJoining = false
 	isWaiting := report.Path == topology.NoPop && directive.MoveTo == topology.NoPop
 	if isWaiting {
 		e.counters.WaitingJoinCount++
 	} else if report.Path == topology.NoPop {
 		s.playback.path = directive.MoveTo
 	}
-	directive.RedirectToPeer = e.peers.shouldRedirect(now, s.createdAt, isWaiting) || isWaiting && e.shouldRedirectJoiners(now)
+	directive.RedirectToPeer = e.peers.shouldRedirect(now, s.createdAt, isWaiting) || isWaiting && e.shouldRedirectJoiners(now) ||
+		directive.MoveTo == topology.NoPop && e.needsPeersTokens(now, report.Path)
 	if directive.RedirectToPeer {
 		e.limiter.Deactivate(now, &s.charge)
 		e.dispatcher.RemoveSession(&s.dispatch)
@@ -176,6 +182,12 @@ func (e *Edge) noteArrival(now clock.Millis, s *session, report *player.Report) 
 		// No token covers a move that the player has refused.
 		s.playback.directedPath = topology.NoPop
 	}
+	// Only a poll's state dates the last move. Since its last report here, a peer may have sent any other session away and back.
+	mayHaveReturned := report.Flags&(player.AcceptsPush|player.NoBucket) != 0 && report.Issuer != e.clocks.Own && report.Held.Kbps != 0 &&
+		report.HeldIssuedAt+player.MaxProvenError > s.reportedAt
+	if mayHaveReturned && report.Path != topology.NoPop && report.Path == s.playback.path {
+		s.arrival = e.tokens.newArrivalLimit(report.Path, min(report.Held.Kbps, s.arrival.getMaxKbps(now)))
+	}
 	if report.Path == topology.NoPop || report.Path == s.playback.path || s.playback.isMoveUnconfirmed(report) {
 		return
 	}
@@ -221,6 +233,12 @@ func (e *Edge) openSession(now clock.Millis, report *player.Report) (*session, *
 		report.Path = topology.NoPop
 	}
 	return s, current
+}
+
+// isAbandoned reports whether a module sent report so long ago that it will discard the reply. It may have a later grant from
+// another edge, which its gate has to keep.
+func isAbandoned(now clock.Millis, report *player.Report) bool {
+	return report.Kind == player.Module && report.Flags&player.HasBuffer != 0 && report.HeldIssuedAt != 0 && now-report.MeasuredAt() > telemetry.MaxWindow
 }
 
 // hasFreshMeasurement reports whether report has a measurement that its echo dates within the telemetry window. The

@@ -18,6 +18,10 @@ const (
 	maxPushTickCount = 16
 )
 
+// maxPushedRedirectAge is the time without most pop-agents up to which an edge pushes redirections. If every edge lacks them,
+// that limits the handshakes.
+const maxPushedRedirectAge = 10 * clock.Second
+
 // review says when to decide again for a session without a new report: at a time, or after an alert for its PoP.
 type review struct {
 	// dueTick counts role.TickInterval from the edge's start.
@@ -100,7 +104,9 @@ func (e *Edge) reviewSession(now clock.Millis, extended *extension) {
 		proposal.MoveTo = topology.NoPop
 	}
 	grantedRung := state.grant.RungAt(e.getLadder(report), now)
-	if proposal.MoveTo == topology.NoPop && proposal.StayRung >= grantedRung {
+	needsPeer := acceptsPush && proposal.MoveTo == topology.NoPop && e.needsPeersTokens(now, report.Path) &&
+		!e.tokens.lacksMostAgents(now, maxPushedRedirectAge)
+	if proposal.MoveTo == topology.NoPop && proposal.StayRung >= grantedRung && !needsPeer {
 		return
 	}
 	proposal.StayRung = min(proposal.StayRung, grantedRung)
@@ -112,6 +118,9 @@ func (e *Edge) reviewSession(now clock.Millis, extended *extension) {
 		return
 	}
 	e.recordDirective(now, s, report, &push.Directive, reviewAt)
+	if push.Directive.RedirectToPeer = needsPeer; needsPeer {
+		e.cancelReview(s)
+	}
 	extended.polling.ApplyPush(report.Path, &push.Directive)
 	path := report.Path
 	if push.Directive.MoveTo != topology.NoPop {

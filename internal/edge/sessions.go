@@ -187,11 +187,13 @@ func (e *Edge) sweepSessions(now clock.Millis) {
 			e.statistics.finishPass()
 			e.limiter.FinishSweep()
 			e.finishChannelPass(now)
+			e.finishExperiencePass(now)
 		}
 		s := table.getSlot(table.sweepSlot)
-		if s.isWatching(inactiveBefore) {
+		if s.isWatching(now, inactiveBefore) {
 			e.statistics.count(now, s)
 			e.countChannelSession(s)
+			e.countExperience(now, s)
 		}
 		if s.createdAt == 0 {
 			continue

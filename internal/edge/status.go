@@ -31,11 +31,15 @@ type viewerState struct {
 	directedPath                                 topology.PopID
 	bitrateKbps                                  uint16
 	isStalled, isSteered, isPassive, lacksModule bool
+	progress                                     progress
 }
 
 // isWatching reports whether s counts as a viewer. The edge may learn of a passive player only when a gate renews its grant.
-func (s *session) isWatching(inactiveBefore clock.Millis) bool {
-	return s.reportedAt >= inactiveBefore || s.playback.isPassive && s.playback.path != topology.NoPop && s.reportedAt >= inactiveBefore-polling.GateRenewalInterval
+func (s *session) isWatching(now, inactiveBefore clock.Millis) bool {
+	if s.playback.isPassive && s.playback.path != topology.NoPop {
+		inactiveBefore -= polling.GateRenewalInterval
+	}
+	return s.reportedAt >= inactiveBefore && !s.charge.IsAtAnotherEdge(now)
 }
 
 func (p *viewerState) update(report *player.Report, isSteered bool) {
@@ -79,6 +83,8 @@ func (c *sessionStatistics) describe(s *session, viewer *nodestatus.Session) {
 	viewer.LacksModule = p.lacksModule
 	viewer.IsUnmeasured = s.unmeasuredCount > c.maxUnmeasuredCounts[s.channel]
 	viewer.Channel = s.channel
+	viewer.ID = s.id
+	viewer.HasState = p.progress&progressHasState != 0 && !viewer.IsUnmeasured
 }
 
 // sessionStatistics counts the sessions during each pass of the sweep, so that it adds no work to a report.
@@ -251,12 +257,15 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		Regions: pass.GetRegions(), Pops: pass.GetPops(), WorstCohorts: pass.GetWorstCohorts(),
 		Steered: pass.GetSteered(), Unsteered: pass.GetUnsteered(), WaitingCount: pass.GetWaitingCount(),
 		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.limiter.IsConfirmed(now),
-		Receipt: e.limiter.GetReceipt(), LateLogs: e.statistics.lateLogs.ListSamples(now), IsStarting: now < e.env.StartedAt+recountDuration,
+		Experience: e.experience.takePart(now),
+		Receipt:    e.limiter.GetReceipt(), LateLogs: e.statistics.lateLogs.ListSamples(now), IsStarting: now < e.env.StartedAt+recountDuration,
 	}
 	if !isRecounting {
 		result.Edge.Channels = e.channels.lastPass
+		result.Edge.Arms = e.experience.lastArms
 	}
 	e.tokens.fillStatus(now, result.Edge)
+	result.Edge.LoggedAtMs = slices.Clone(e.usage.loggedAtMs)
 	t := e.env.Settings.Topology
 	for _, region := range t.ListEdgeRegions(e.env.Self) {
 		for _, shard := range t.Regions[region].Shards {
@@ -287,7 +296,7 @@ func (e *Edge) SampleSessions(now clock.Millis) (sessions []nodestatus.Session, 
 	inactiveBefore := e.getInactivityLimit(now)
 	sessions = make([]nodestatus.Session, 0, e.sessions.slotCount/stride+1)
 	for slot := uint32(0); slot < e.sessions.slotCount; slot += stride {
-		if s := e.sessions.getSlot(slot); s.isWatching(inactiveBefore) && s.playback.path != topology.NoPop {
+		if s := e.sessions.getSlot(slot); s.isWatching(now, inactiveBefore) && s.playback.path != topology.NoPop {
 			sessions = append(sessions, nodestatus.Session{})
 			e.statistics.describe(s, &sessions[len(sessions)-1])
 		}

@@ -39,6 +39,8 @@ type tokenTable struct {
 	// did not use it, and unpaidAt is the last status that had any.
 	spentAt, unpaidAt clock.Millis
 	unspentCount      int
+	// isJoining means that the report being handled is a joiner's.
+	isJoining bool
 }
 
 type popTokens struct {
@@ -55,7 +57,8 @@ type popTokens struct {
 	// recentDemandCount and recentDemandKbps sum the uses and shortages since the last request.
 	recentDemandCount, recentDemandKbps int64
 	shortageAt                          clock.Millis
-	evacuees                            evacueeCounter
+	// evacuees and joiners wait for a token. A joiner retries only after a report interval, and must find one then.
+	evacuees, joiners waitCounter
 	// agent selects the grantor of a PoP that reports, and lease that of a declared one.
 	agent topology.ActiveAgent
 	lease topology.HeadroomLease
@@ -162,12 +165,21 @@ func (t *tokenTable) GetSpareCount(pop topology.PopID) int64 {
 	return t.pops[pop].spareCount
 }
 
+// IsExhausted implements dispatch.Tokens.
+func (t *tokenTable) IsExhausted(pop topology.PopID) bool {
+	tokens := &t.pops[pop]
+	return t.GetSpareCount(pop) <= tokens.joiners.count(t.now, t.shortageMemory/2)+t.countEvacuees(tokens)
+}
+
 // RecordShortage notes that a session needed a token for pop and found none.
 func (t *tokenTable) RecordShortage(pop topology.PopID) {
 	tokens := &t.pops[pop]
 	tokens.recentDemandCount++
 	tokens.recentDemandKbps += t.getShortageKbps(tokens)
 	tokens.shortageAt = t.now
+	if t.isJoining {
+		tokens.joiners.addOne(t.now, t.shortageMemory/2)
+	}
 }
 
 // RecordWaitingEvacuee implements dispatch.Tokens.
@@ -217,6 +229,21 @@ func (t *tokenTable) sendRequests(now clock.Millis, observe func(clock.Millis, t
 		// requests is sent even if it is empty, so that a standby pop-agent knows that the edges reach it.
 		t.env.Send(link.agent, requests)
 	}
+}
+
+// lacksMostAgents reports whether over half of the edge's pop-agents have answered no request of the last timeout.
+func (t *tokenTable) lacksMostAgents(now, timeout clock.Millis) bool {
+	balance := 0
+	for _, link := range t.agents {
+		switch {
+		case len(link.pops) == 0:
+		case now-link.acceptedRequestAt > timeout:
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance > 0
 }
 
 func (t *tokenTable) listReachedAgents(now clock.Millis) (reached []*message.AgentProcess) {
@@ -288,6 +315,9 @@ func (t *tokenTable) buildRequest(pop topology.PopID, observation *message.PopOb
 		request.DemandCount = max(request.DemandCount, 1)
 		request.DemandKbps = max(request.DemandKbps, t.getShortageKbps(tokens))
 	}
+	joinerCount := tokens.joiners.count(t.now, t.shortageMemory/2)
+	request.DemandCount = max(request.DemandCount, joinerCount)
+	request.DemandKbps = max(request.DemandKbps, joinerCount*t.getShortageKbps(tokens))
 	request.EvacueeCount = t.countEvacuees(tokens)
 	request.EvacueeKbps = request.EvacueeCount * int64(t.lowestKbps)
 	request.DemandCount += request.EvacueeCount
@@ -339,6 +369,13 @@ func (t *tokenTable) accept(now clock.Millis, agent topology.NodeID, grants *mes
 			tokens.spareKbps = grant.SpareKbps
 			tokens.validUntil = clock.Millis(grant.ValidUntilMs)
 			recordSignal(now, pop, grant.Signal)
+		}
+	}
+	for _, index := range grants.InheritedPops {
+		if pop := topology.PopID(index); slices.Contains(link.pops, pop) && !t.isGrantor(pop, agent) {
+			t.pops[pop].agent.Select(agent)
+			t.pops[pop].lease.Accept(now, &t.topology.Pops[pop], agent, grants.AgentIncarnation, math.MaxInt64)
+			link.sentAt = 0
 		}
 	}
 }

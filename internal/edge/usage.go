@@ -3,6 +3,7 @@ package edge
 import (
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/linesample"
@@ -18,12 +19,16 @@ type usageReporter struct {
 	// receiptSignal, unless nil, is closed at the next receipt.
 	receiptSignal chan struct{}
 	sentAt        clock.Millis
+	// loggedAtMs is the time of the newest line, by PoP index.
+	loggedAtMs []int64
 }
 
-// CountLogLines counts as spend the lines of one request that have key. It returns the version that AreLogLinesStored
-// takes, which is 0 if they do not count.
-func (e *Edge) CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line) (version uint64) {
+// CountLogLines counts as spend the lines of one request that have key. newestAt is the time of the newest, or 0. It returns
+// the version that AreLogLinesStored takes, which is 0 if they do not count.
+func (e *Edge) CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line, newestAt clock.Millis) (version uint64) {
 	t := e.env.Settings.Topology
+	e.usage.loggedAtMs = sliceutil.Extend(e.usage.loggedAtMs, int(key.Pop)+1)
+	e.usage.loggedAtMs[key.Pop] = max(e.usage.loggedAtMs[key.Pop], int64(newestAt))
 	// Any other PoP reports these bytes with its meter.
 	if !t.Pops[key.Pop].IsDeclared || !key.IsOpen(now, t.Windows) {
 		return 0

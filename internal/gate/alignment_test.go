@@ -65,7 +65,7 @@ func TestCutReachesChromiumBehindTheLiveEdgeOfASelfContainedStream(t *testing.T)
 }
 
 // A listed segment must keep its URL. Unless it is self-contained, a cut reaches a player behind the live edge only through its token bucket.
-func TestCutReachesAPlayerBehindTheLiveEdge(t *testing.T) {
+func TestCutLimitsOnlyTheBytesOfAPlayerBehindTheLiveEdge(t *testing.T) {
 	runGate(t, false, func(f *fixture) {
 		f.get("/live/64/0.m4s")
 		time.Sleep(admissionWindow)
@@ -73,12 +73,18 @@ func TestCutReachesAPlayerBehindTheLiveEdge(t *testing.T) {
 		f.listURIs()
 		f.pushCeiling(0)
 		f.publishPlaylists(1, 101)
-		var violation error
-		if uri := f.listURIs()[50]; !strings.Contains(uri, "300/") {
-			violation = fmt.Errorf("100 s behind the live edge, the playlist lists %s of the top rendition", uri)
+		uris := f.listURIs()
+		f.expectEqual("a listed segment is the ceiling's", strings.Contains(uris[50], "300/"), false)
+		f.expectEqual("the new segment is the ceiling's", strings.Contains(uris[len(uris)-1], "300/"), true)
+		time.Sleep(cutGrace)
+		start := time.Now()
+		var bitCount int64
+		for number := 50; number < 60; number++ {
+			bitCount += 8 * f.get("/live/1500/%d.m4s", number).MaxBytes
 		}
-		t := f.t
-		require.ExpectedFailure(t, "dvr-ceiling", violation)
+		if limit := computeBucketKbps(0) * (time.Since(start).Milliseconds() + depthMs); bitCount == 0 || bitCount > limit {
+			t.Errorf("the player got %d bits after the cut, expected 1 to %d", bitCount, limit)
+		}
 	})
 }
 

@@ -1,11 +1,13 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
+	"path"
 	"strings"
 	"sync"
 	"testing"
@@ -35,6 +37,8 @@ type fixture struct {
 	session *Session
 	// files are the media playlists. A segment's size follows from its name.
 	files map[string]string
+	// sizePercentByName scales all renditions of a segment.
+	sizePercentByName map[string]int64
 
 	mutex                             sync.Mutex
 	ceilingRung                       int
@@ -54,7 +58,7 @@ func runGate(t *testing.T, substitute bool, test func(f *fixture)) {
 		for _, kbps := range append(ladderKbps, 7500) {
 			directory := fmt.Sprintf("/live/%d/", kbps)
 			stream.Ladders[0] = append(stream.Ladders[0], Track{
-				Kbps: kbps, BandwidthKbps: kbps + audioKbps, SegmentBytes: 2 * kbps * 250,
+				Kbps: kbps, BandwidthKbps: kbps + audioKbps, SegmentBytes: 2 * kbps * 250, MeanSegmentBytes: kbps * 250,
 				Playlist: directory + "media.m3u8", Init: directory + "init.mp4", Segments: directory + "*.m4s", Parts: directory + "*.*.part",
 			})
 		}
@@ -126,7 +130,7 @@ func (f *fixture) GetSize(_ context.Context, uri string) (int, int64) {
 	if uri == f.unfinishedSegment {
 		return statusOK, -1
 	}
-	return statusOK, computeFileSize(uri)
+	return statusOK, computeFileSize(uri) * cmp.Or(f.sizePercentByName[path.Base(uri)], 100) / 100
 }
 
 func (*fixture) MeasureSize(_ context.Context, uri string) (int, int64) {

@@ -30,6 +30,8 @@ const (
 	EnforcedByPlayer
 	// CutWithoutReport marks a cut that an edge has decided between two reports, such as because the next one is overdue.
 	CutWithoutReport
+	// Unsteered marks the grant of a session that steering.mode does not steer.
+	Unsteered
 )
 
 var encoding = base64.RawURLEncoding

@@ -19,7 +19,7 @@ const (
 // bucket pays for one buffer of that. A higher one would make the next requests wait, which looks like a slow path.
 const firstBurstTime = time.Second
 
-// serveMedia answers with the highest candidate that the bucket can pay for now, and waits only for the lowest.
+// serveMedia answers with the highest candidate that is not oversized and that the bucket can pay for now, and waits only for the lowest.
 func (e *exchange) serveMedia(ctx context.Context) Response {
 	e.correctEstimates(ctx)
 	overheadBits := e.chargeOverhead(ctx, 0)
@@ -35,6 +35,8 @@ func (e *exchange) serveMedia(ctx context.Context) Response {
 		case isMissingSubstitute:
 			attemptCount++
 			candidates[0] = e.awaitSubstitute(ctx, candidates[0], attemptCount)
+		case index > 0 && index == len(candidates)-1 && e.findRungBySize(index, response.MaxBytes) < index:
+			index = e.findRungBySize(index, response.MaxBytes)
 		case e.takeTokens(overheadBits + bits - paidBits):
 			e.recordResponse(response, candidates[index], bits)
 			return response

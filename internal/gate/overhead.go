@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"errors"
 	"math"
 	"net/url"
 	"strconv"
@@ -30,6 +31,8 @@ type overhead struct {
 	// PaidKbps refills ManifestBucket until PaidUntil.
 	PaidKbps  int64
 	PaidUntil time.Time
+	// IsUnpaid means that no edge answered the last request for a rate, so the gate has granted that itself.
+	IsUnpaid bool
 	// Bits is the overhead since MeasuredAt. LargestBits is that of the session's largest response.
 	Bits, LargestBits int64
 	MeasuredAt        time.Time
@@ -49,7 +52,7 @@ func (e *exchange) chargeOverhead(ctx context.Context, manifestBytes int) (unpai
 	state.Overhead.Bits += bits
 	state.Overhead.LargestBits = max(state.Overhead.LargestBits, 8*int64(manifestBytes))
 	if kbps := state.measureOverhead(now, e.route.stream); kbps > 0 {
-		go e.fetchOverheadRate(context.WithoutCancel(ctx), state.Overhead.buildQuery(now, kbps))
+		go e.fetchOverheadRate(context.WithoutCancel(ctx), kbps, state.Overhead.buildQuery(now, kbps))
 	}
 	state.refillOverhead(now)
 	paidBits := min(bits, state.ManifestBucket.Bits)
@@ -67,7 +70,7 @@ func (s *sessionState) measureOverhead(now time.Time, stream *Stream) (kbps int6
 	kbps = s.Overhead.Bits / now.Sub(measuredAt).Milliseconds()
 	s.Overhead.Bits = 0
 	s.Overhead.MeasuredAt = now
-	isNeeded := minOverheadDivisor*kbps > s.Grant.Steps[len(s.Grant.Steps)-1].BucketKbps || s.DelayedAt.After(measuredAt)
+	isNeeded := minOverheadDivisor*kbps > s.Grant.Steps[len(s.Grant.Steps)-1].BucketKbps || s.DelayedAt.After(measuredAt) || s.Overhead.IsUnpaid
 	isPaid := min(kbps, maxKbps) <= s.Overhead.PaidKbps && s.Overhead.PaidUntil.Sub(now) > overheadRenewalLead
 	if !isNeeded || isPaid {
 		return 0
@@ -86,16 +89,20 @@ func (o *overhead) buildQuery(now time.Time, kbps int64) url.Values {
 	return query
 }
 
-// fetchOverheadRate asks an edge to pay for the overhead in query. After a failure, the next measurement asks again.
-func (e *exchange) fetchOverheadRate(ctx context.Context, query url.Values) {
+// fetchOverheadRate asks an edge to pay for the overhead of kbps in query. After a failure, the next measurement asks again. If no
+// edge answers, the session gets that rate meanwhile, and only the meters count it: an outage must not stall the lowest rung.
+func (e *exchange) fetchOverheadRate(ctx context.Context, kbps int64, query url.Values) {
 	sentAt := time.Now()
 	grant, _, err := e.requestGrant(ctx, query)
-	if err != nil || grant.OverheadKbps == 0 {
-		return
-	}
 	state := e.lockState()
 	defer e.unlockState()
-	state.refillOverhead(time.Now())
-	state.Overhead.PaidKbps = grant.OverheadKbps
-	state.Overhead.PaidUntil = sentAt.Add(fromMillis(grant.OverheadUntilMs))
+	now := time.Now()
+	state.refillOverhead(now)
+	o := &state.Overhead
+	o.IsUnpaid = err != nil && !errors.Is(err, ErrInvalidToken)
+	if o.IsUnpaid {
+		o.PaidKbps, o.PaidUntil = kbps, now.Add(overheadRenewalLead)
+	} else if err == nil && grant.OverheadKbps > 0 {
+		o.PaidKbps, o.PaidUntil = grant.OverheadKbps, sentAt.Add(fromMillis(grant.OverheadUntilMs))
+	}
 }

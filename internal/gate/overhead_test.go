@@ -1,11 +1,8 @@
 package gate
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"kiwara.example/steer/internal/lab/require"
 )
 
 // measureFloorSpeed returns the seconds of media per second that a player gets with no edge, from a lowest rendition whose
@@ -31,16 +28,30 @@ func measureFloorSpeed(t *testing.T, spareKbps int64) (speed float64) {
 	return speed
 }
 
-func TestFloorWithSpareRatePlaysInRealTimeWithoutAnEdge(t *testing.T) {
-	if speed := measureFloorSpeed(t, 7); speed < 1 {
-		t.Errorf("the speed is %.3f, expected at least 1", speed)
+func TestFloorPlaysInRealTimeWithoutAnEdge(t *testing.T) {
+	for _, spareKbps := range []int64{0, 7} {
+		if speed := measureFloorSpeed(t, spareKbps); speed < 1 {
+			t.Errorf("the speed with %d kbit/s to spare is %.3f, expected at least 1", spareKbps, speed)
+		}
 	}
 }
 
-func TestFloorWithoutSpareRatePlaysInRealTimeWithoutAnEdge(t *testing.T) {
-	var violation error
-	if speed := measureFloorSpeed(t, 0); speed < 1 {
-		violation = fmt.Errorf("the speed is %.3f, expected at least 1", speed)
-	}
-	require.ExpectedFailure(t, "floor-overhead-without-edge", violation)
+func TestManifestsWithoutAnEdgeStayWithinTheRateOfTheStreamMap(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		f.ceilingRung = 0
+		f.publishPlaylists(1, 100)
+		f.play(1)
+		f.grantErr = errUnreachable
+		target, _ := f.gate.Routes.findRoute("/live/master.m3u8", "")
+		start := time.Now()
+		var bitCount, playlistBits int64
+		for time.Since(start) < time.Minute {
+			playlistBits = 8 * int64(len(f.get("/live/300/media.m3u8").Body))
+			bitCount += playlistBits
+		}
+		kbps := computeBucketKbps(0) + max(target.stream.ManifestKbps, playlistBits/minReloadIntervalMs)
+		if limit := kbps * (time.Since(start).Milliseconds() + depthMs); bitCount > limit {
+			t.Errorf("the session got %d bits of playlists, expected at most %d", bitCount, limit)
+		}
+	})
 }

@@ -68,6 +68,8 @@ type Track struct {
 	// SegmentBytes and PartBytes are charged for a response of unknown length, as under chunked transfer.
 	SegmentBytes int64 `json:"segment_bytes"`
 	PartBytes    int64 `json:"part_bytes,omitempty"`
+	// MeanSegmentBytes is the mean size of a video segment of the longest duration. If it is 0, no segment counts as oversized.
+	MeanSegmentBytes int64 `json:"mean_segment_bytes,omitempty"`
 }
 
 type fileKind uint8

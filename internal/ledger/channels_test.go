@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/lab/require"
 )
 
 var testChannels = []config.Channel{
@@ -36,11 +35,10 @@ func TestChannelsShareTheCapUnderRandomFaults(t *testing.T) {
 	}
 }
 
-func TestBoundsHoldForAllChannels(t *testing.T) {
+// In this seed, hundreds of joiners take the first seats after a long outage.
+func TestBoundIncludesTheTokensOfNewSeats(t *testing.T) {
 	t.Parallel()
 	const seed = 541
 	w := newRandomWorld(t, seed, allKinds, testChannels[:2]...)
-	w.expectsBoundViolation = true
 	w.runChannelFaults(seed)
-	require.ExpectedFailure(t, "bounds_briefly_exceeded", w.boundViolation)
 }

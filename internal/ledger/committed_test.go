@@ -106,7 +106,7 @@ func TestCommittedSpendStaysWithinTheCapAfterRepeatedRestarts(t *testing.T) {
 	requireWithin(t, "committed / cap", highestRatio, 0, 1.001)
 }
 
-func TestPassivePlayersThatLeaveALateMeterAreCommittedOnce(t *testing.T) {
+func TestPassivePlayersThatLeaveALateMeterCountOnce(t *testing.T) {
 	t.Parallel()
 	w := newEmptyPassiveWorld(t, false)
 	w.pops[roletest.AlphaPop].extraDelay = clock.Minute
@@ -117,9 +117,12 @@ func TestPassivePlayersThatLeaveALateMeterAreCommittedOnce(t *testing.T) {
 			v.path = roletest.BravoPop
 		}
 	}
-	highestRatio := w.findHighestCommittedRatio(480)
+	requireWithin(t, "committed / cap", w.findHighestCommittedRatio(380), 0, 1.001)
+	// Until the late meter has shown the stop, the same readings could be those of replayed URLs.
+	next := w.getStatus(2)
+	requireWithin(t, "committed and overhead / cap of the next window", float64(next.Committed+next.Overhead)/float64(next.Cap), 0, 1.001)
+	requireWithin(t, "committed / cap", w.findHighestCommittedRatio(480), 0, 1.001)
 	w.requireWithinCap()
-	require.ExpectedFailure(t, "committed_counts_estimates_twice", checkRange("committed / cap", highestRatio, 0, 1.001))
 }
 
 func TestCommittedSpendStaysWithinTheCapAfterAnEdgeResumes(t *testing.T) {
@@ -148,7 +151,7 @@ func TestCommittedSpendStaysWithinTheCapUnderBurstsOfSegments(t *testing.T) {
 	requireWithin(t, "committed / cap", w.findHighestCommittedRatio(400), 0, 1.001)
 }
 
-func TestCommittedSpendIncludesALastingExcess(t *testing.T) {
+func TestStatusShowsALastingExcessAsOverhead(t *testing.T) {
 	t.Parallel()
 	options := newUngatedOptions(player.Module, 50, 440)
 	options.window, options.edit = time.Hour, scaleMoney
@@ -158,7 +161,9 @@ func TestCommittedSpendIncludesALastingExcess(t *testing.T) {
 		v.hasBucket, v.ignoresCeiling = false, true
 	}
 	w.runUntil(90)
-	requireWithin(t, "committed / cap", w.findHighestCommittedRatio(92), 1.5, 3)
+	requireWithin(t, "committed / cap", w.findHighestCommittedRatio(92), 0, 1.001)
+	status := w.getStatus(0)
+	requireWithin(t, "committed and overhead / cap", float64(status.Committed+status.Overhead)/float64(status.Cap), 1.5, 3)
 }
 
 // addNewestBaselines gives a pop-agent's payload the current counters, from which a resume rebuilds the spend.
@@ -192,7 +197,7 @@ func runRestoreWithPausedEdge(t *testing.T, haltSeconds float64) (highestRatio f
 }
 
 func TestCommittedSpendStaysWithinTheCapAfterARestoreWithAPausedEdge(t *testing.T) {
-	for _, haltSeconds := range []float64{7, 10, 18, 38, 68} {
+	for _, haltSeconds := range []float64{7, 10, 18, 38, 68, 168} {
 		t.Run(fmt.Sprint("halt of ", haltSeconds, " s"), func(t *testing.T) {
 			t.Parallel()
 			requireWithin(t, "committed / cap", runRestoreWithPausedEdge(t, haltSeconds), 0, 1.001)
@@ -200,7 +205,27 @@ func TestCommittedSpendStaysWithinTheCapAfterARestoreWithAPausedEdge(t *testing.
 	}
 }
 
-func TestCommittedSpendStaysWithinTheCapAfterALongHaltWithAPausedEdge(t *testing.T) {
-	t.Parallel()
-	requireWithin(t, "committed / cap", runRestoreWithPausedEdge(t, 168), 0, 1.001)
+// These players report the lowest rung, and download all that their grants permit. The grants fall to a third at the window's end.
+func TestPaidBytesAreNoOverheadAfterACut(t *testing.T) {
+	for _, meterDelay := range []clock.Millis{0, 30 * clock.Second} {
+		options := newUngatedOptions(player.Module, 50, 1500)
+		options.window, options.edit = 3*time.Minute, scaleMoney
+		w := newWorld(t, options)
+		w.viewers, w.meterDelay = nil, meterDelay
+		w.runUntil(120)
+		w.addViewers(options.viewerCount)
+		for _, v := range w.viewers {
+			v.reportedKbps = 365
+		}
+		var highestShare float64
+		for seconds := 175.0; seconds < 260; seconds++ {
+			w.runUntil(seconds)
+			highestShare = max(highestShare, float64(w.getLedgerStatus().UncontrolledMicros)/float64(w.getStatus(1).Cap))
+		}
+		requireWithin(t, "overhead / cap", highestShare, 0, 0.1)
+		// Behind a late meter, those bytes also stand in for unseen players, which lowers the bitrate.
+		if lowestKbps, _ := w.findKbpsRange(185, 255); meterDelay == 0 {
+			requireWithin(t, "lowest bitrate", lowestKbps/1000, 700, 1500)
+		}
+	}
 }

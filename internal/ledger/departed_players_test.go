@@ -120,13 +120,27 @@ func TestJoinersReplaceDepartedPlayersBehindAStoppedMeter(t *testing.T) {
 	require.NoError(t, replaceAudience(true))
 }
 
-func TestJoinersReplaceDepartedPlayersOnAGatedPopWithoutAMeter(t *testing.T) {
-	t.Parallel()
-	w := newEditedFullWorld(t, true, func(d *config.Deployment) { d.Providers[0].Gate = config.GateEdgeCompute })
-	w.viewers = nil
-	w.addViewers(150)
-	w.runUntil(600)
-	requireWithin(t, "admitted joiners", float64(w.countPlaying()), 150, 150)
+// Until then, the ledger gets the same messages as in TestSilentPlayersKeepTheirFloorsHoweverLongAMeterIsMissing.
+func TestJoinersReplaceDepartedPlayersWithoutAMeterOnceItStartsOrTheirURLsExpire(t *testing.T) {
+	for name, endWait := range map[string]func(*world){
+		"first readings": func(w *world) { w.pops[roletest.AlphaPop].isSilent = false; w.runUntil(630) },
+		"expired URLs":   func(w *world) { w.runUntil(1380) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newEditedFullWorld(t, true, func(d *config.Deployment) {
+				d.Providers[0].Gate, d.Budget.MediaURLLifetime = config.GateEdgeCompute, 20*time.Minute
+			})
+			w.viewers = nil
+			w.addViewers(150)
+			w.runUntil(600)
+			if pops := w.getLedgerStatus().UnmeteredPops; !slices.Equal(pops, []uint32{uint32(roletest.AlphaPop)}) {
+				t.Errorf("UnmeteredPops is %v, expected AlphaPop", pops)
+			}
+			endWait(w)
+			requireWithin(t, "admitted joiners", float64(w.countPlaying()), 150, 150)
+		})
+	}
 }
 
 func TestSlowMeterKeepsNoFloorsOfAnotherRegion(t *testing.T) {

@@ -52,6 +52,13 @@ func (m *meterWatcher) checkCommitted() error {
 	return checkRange("highest committed / cap", m.highestCommittedRatio, 0, 1.001)
 }
 
+// requireLagBound is for a lag that the batches or a gap in the reports hide, so that it raises no finding.
+func (m *meterWatcher) requireLagBound(lag clock.Millis) {
+	for window := range topology.BudgetWindow(len(m.bills)) {
+		requireWithin(m.t, "spend ratio", m.computeSpendRatio(window), 0, 1+float64(lag)/float64(m.model.Topology.Windows.Length))
+	}
+}
+
 func TestMeterWithAHiddenLagIsDoubtful(t *testing.T) {
 	shortOptions, replicatedOptions := defaultOptions, meterOptions
 	shortOptions.window, replicatedOptions.window = 150*time.Second, 5*time.Minute
@@ -73,17 +80,12 @@ func TestMeterWithAHiddenLagIsDoubtful(t *testing.T) {
 				w.restartLeader()
 			}
 			w.runUntil(test.endSeconds)
-			require.NoError(t, w.checkFinding())
-			if test.options.window == time.Hour {
-				require.NoError(t, w.checkCommitted())
-			} else {
-				require.ExpectedFailure(t, "committed_under_hidden_meter_lag", w.checkCommitted())
-			}
+			require.NoError(t, errors.Join(w.checkFinding(), w.checkCommitted()))
 		})
 	}
 }
 
-func TestBatchedCounterWithAHiddenLagIsDoubtful(t *testing.T) {
+func TestBatchedCounterWithAHiddenLagExceedsTheCapByAtMostThatLag(t *testing.T) {
 	t.Parallel()
 	var excess error
 	for _, period := range []clock.Millis{15, 60, 100} {
@@ -92,11 +94,11 @@ func TestBatchedCounterWithAHiddenLagIsDoubtful(t *testing.T) {
 			w.delayMeters(20*clock.Second, true)
 			w.batchCounters(period, phase)
 			w.runUntil(540)
-			require.ExpectedFailure(t, "undetected_meter_lag", w.checkFinding())
+			w.requireLagBound(20 * clock.Second)
 			excess = errors.Join(excess, w.checkCommitted())
 		}
 	}
-	require.ExpectedFailure(t, "committed_under_hidden_meter_lag", excess)
+	require.NoError(t, excess)
 }
 
 func TestCounterThatFallsBehindDuringAGapIsDoubtful(t *testing.T) {
@@ -124,7 +126,8 @@ func TestCounterThatFallsBehindDuringAGapIsDoubtful(t *testing.T) {
 					w.runUntil(280)
 					require.NoError(t, w.checkCommitted())
 					if gapName == "no requests" && (lagSeconds == 30 || lagSeconds == 1000 && name == "reset") {
-						require.ExpectedFailure(t, "undetected_meter_lag", w.checkFinding())
+						w.runUntil(360)
+						w.requireLagBound(30 * clock.Second)
 					} else {
 						require.NoError(t, w.checkFinding())
 					}

@@ -84,16 +84,7 @@ func TestHazard29TwoTabsWithOneGrantAreChargedTwice(t *testing.T) {
 	w.propose = w.demandTopRung
 	w.sizeFactor = peakRatio
 	w.runUntil(30)
-	// A gate serves only the floor under a grant that names another PoP. The second tab polls under a key of its own.
-	for _, v := range w.viewers {
-		tab := *v
-		tab.id += 1000
-		tab.path = 1 - v.path
-		tab.ceiling.CeilingUntil = 0
-		tab.ceiling.ReducedUntil = 0
-		tab.bucket = player.NewTokenBucket(w.now, v.getChannel(w))
-		w.viewers = append(w.viewers, &tab)
-	}
+	w.addSecondTabs()
 	w.runUntil(35)
 	w.checkBoundsAtEachStep()
 	w.runUntil(240)

@@ -66,3 +66,17 @@ func setURLLifetime(lifetime time.Duration) func(*config.Deployment) {
 func (w *world) computeFloorShare() float64 {
 	return float64(w.getStatus(20).LowestCap) / float64(w.getStatus(20).Cap)
 }
+
+// addSecondTabs copies each viewer to the other standard PoP. A gate serves only the floor under a grant that names another PoP.
+// The second tab polls under a key of its own.
+func (w *world) addSecondTabs() {
+	for _, v := range w.viewers {
+		tab := *v
+		tab.id += 1000
+		tab.path = 1 - v.path
+		tab.ceiling.CeilingUntil = 0
+		tab.ceiling.ReducedUntil = 0
+		tab.bucket = player.NewTokenBucket(w.now, v.getChannel(w))
+		w.viewers = append(w.viewers, &tab)
+	}
+}

@@ -157,8 +157,11 @@ func TestAcceptedExposureOfAStoppedEdgeStaysWithinTheCap(t *testing.T) {
 
 func TestCommittedSpendStaysWithinTheCapWhileEdgesInstallARise(t *testing.T) {
 	t.Parallel()
-	highestRatio := changeAfterRestart(t, player.Standard, setGates("")).findHighestCommittedRatio(77)
-	require.ExpectedFailure(t, "committed_during_rise", checkRange("committed / cap", highestRatio, 0, 1.001))
+	w := changeAfterRestart(t, player.Standard, setGates(""))
+	requireWithin(t, "committed / cap", w.findHighestCommittedRatio(77), 0, 1.001)
+	// The manifests count at once, and the slices only shrink once the shard has acknowledged that.
+	w.runUntil(81)
+	requireWithin(t, "overhead / cap", float64(w.getStatus(0).Overhead)/float64(w.getStatus(0).Cap), 0, 0.001)
 }
 
 // Behind a gate, the floor of a paused player expires, because the gate would ask for its readmission.
@@ -172,7 +175,7 @@ func TestRemovalOfAGateIsCheckedAgainstPausedPlayers(t *testing.T) {
 	}
 	w.setPausedShare(0)
 	w.runUntil(480)
-	require.ExpectedFailure(t, "gate_removal_under_paused_players", checkRange("spend ratio", w.computeSpendRatio(3), 0, 1))
+	require.NoError(t, checkRange("spend ratio", w.computeSpendRatio(3), 0, 1))
 }
 
 func TestJoinersReplaceDepartedPassivePlayersBehindGates(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
 )
 
 // checkRange returns an error unless actual is in [lowest, highest].
@@ -42,23 +43,28 @@ func TestKilledEdgesLeaveTheirMoneyToJoiners(t *testing.T) {
 	requireWithin(t, "viewers on a cap for 500 floors", w.countAdmitted(), 475, 500)
 }
 
+// The next window's cap pays for about a quarter of the floors, and begins in an hour.
+func TestLowCapOfTheNextWindowRefusesNoJoinerOfThisOne(t *testing.T) {
+	options := newUngatedOptions(player.Module, 200, 5000)
+	options.window = time.Hour
+	options.edit = func(d *config.Deployment) {
+		d.Budget.Next = &config.ScheduledCap{From: (origin + clock.Hour).Time(), CapDollars: d.Budget.CapDollars / 50}
+	}
+	w := newWorld(t, options)
+	w.runUntil(30)
+	next := w.getStatus(1)
+	requireWithin(t, "committed / cap of the next window", float64(next.Committed)/float64(next.Cap), 0.95, 1)
+	requireWithin(t, "playing viewers", float64(w.countPlaying()), 50, 200)
+	require.ExpectedFailure(t, "scheduled_cap_refuses_joiners", checkRange("playing viewers", float64(w.countPlaying()), 200, 200))
+}
+
 func TestLedgerOutageAtTheEndOfAWindowKeepsTheBitrate(t *testing.T) {
 	w := newWorld(t, newFieldOptions(5*time.Minute, 3300))
 	w.runUntil(275)
 	w.isCut[w.ledgers[0].name] = true
 	w.runUntil(300)
 	lowestKbps, _ := w.findKbpsRange(275, 300)
-	require.ExpectedFailure(t, "late_ledger_outage_bitrate", checkRange("lowest bitrate / earlier mean", lowestKbps/w.computeMeanKbps(200, 270), 0.85, 2))
-}
-
-func TestCastWithoutAGateStaysWithinTheCap(t *testing.T) {
-	w := newWorld(t, newUngatedOptions(player.Module, 100, 1500))
-	w.runUntil(50)
-	for _, v := range w.viewers[:50] {
-		v.kind = player.Standard
-	}
-	w.runUntil(120)
-	require.ExpectedFailure(t, "cast_without_gate", checkRange("spend ratio", w.computeSpendRatio(1), 0, 1))
+	require.ExpectedFailure(t, "no_refunds_without_ledger", checkRange("lowest bitrate / earlier mean", lowestKbps/w.computeMeanKbps(200, 270), 0.85, 2))
 }
 
 func TestUnlistedPremiumPathwayStaysWithinTheCap(t *testing.T) {
@@ -77,12 +83,63 @@ func TestRestoreKeepsTheManifestFloorsOfARestartedEdge(t *testing.T) {
 	options := newUngatedOptions(player.Standard, 50, 5000)
 	options.window = 10 * time.Minute
 	options.edit = func(d *config.Deployment) { d.Regions[0].ExpectedViewers = options.viewerCount }
-	committedRatio, _ := checkManifestPromise(t, options, func(w *world) {
+	checkManifestPromise(t, options, func(w *world) {
 		w.restoreLedgerDuringPause()
 		w.runUntil(610)
 		w.countAdmitted()
 		w.setPausedShare(0)
 		w.runUntil(1200)
 	}, func(w *world) { requireWithin(w.t, "spend ratio", w.computeSpendRatio(1), 0.5, 1) })
-	require.ExpectedFailure(t, "status_overstates_commitment", checkRange("committed / cap during the pause", committedRatio, 0, 1.001))
+}
+
+// The cap pays for the floors of both tabs for the whole window.
+func TestSecondTabsStayWithinATightCap(t *testing.T) {
+	options := newFieldOptions(2*time.Minute, 1600)
+	options.viewerCount, options.kinds = 100, []player.Kind{player.Standard}
+	w := newWorld(t, options)
+	w.propose, w.sizeFactor = w.demandTopRung, peakRatio
+	w.runUntil(30)
+	requireWithin(t, "playing viewers", float64(w.countPlaying()), 100, 100)
+	w.addSecondTabs()
+	w.runUntil(120)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1.3)
+	require.ExpectedFailure(t, "second_tabs_take_no_seat", checkRange("spend ratio", w.computeSpendRatio(0), 0, 1))
+}
+
+// Without the faults, the bitrate stays above 1,300 kbit/s. With the faults and a meter at each PoP, it stays above 1,400.
+func TestBitrateRecoversFromEdgeFaultsWithAnUnmeteredPop(t *testing.T) {
+	w := newWorld(t, newFieldOptions(3*time.Minute, 1600))
+	w.pops[roletest.BravoPop].isSilent = true
+	partitionEdge := func(fromSeconds, untilSeconds float64) {
+		w.runUntil(fromSeconds)
+		w.isCut[w.edges[1].name] = true
+		w.runUntil(untilSeconds)
+		clear(w.isCut)
+	}
+	partitionEdge(190, 197)
+	w.runUntil(205)
+	w.edges[0].limiter = nil
+	w.runUntil(211)
+	w.startEdge(w.edges[0])
+	partitionEdge(220, 226)
+	w.runUntil(360)
+	w.requireWithinCap()
+	require.ExpectedFailure(t, "edge_faults_with_unmetered_pop", checkRange("bitrate of the last 30 s", w.computeMeanKbps(330, 360), 1000, topKbps))
+}
+
+// Every PoP has a correct meter. Without the restore, the spend ratio is 0.95.
+func TestWindowOfARestoreSpendsItsCap(t *testing.T) {
+	w := newWorld(t, newFieldOptions(10*time.Minute, 1600))
+	restored := w.ledgers[0]
+	w.runUntil(100)
+	backupDisk := restored.disk.CopyAfterPowerLoss(0)
+	w.runUntil(240)
+	w.stopLedger(restored)
+	restored.disk = backupDisk
+	w.startLedger(restored)
+	w.runUntil(260)
+	require.NoError(t, w.proposeResume(restored.core))
+	w.runUntil(600)
+	w.requireWithinCap()
+	require.ExpectedFailure(t, "restore_overcounts_spend", checkRange("spend ratio", w.computeSpendRatio(0), 0.85, 1))
 }

@@ -144,15 +144,24 @@ func (l *Ledger) receiveReadings(now clock.Millis, from topology.NodeID, reading
 	}
 	l.leadership.meter.reconfigure(l.state)
 	pops := l.leadership.meter.model.Topology.Pops
+	isMeteredBySender := func(pop uint32) bool {
+		return int(pop) < len(pops) && pops[pop].ReportsTo(from) && l.leadership.meter.findLogDelay(topology.PopID(pop)) == 0
+	}
 	for _, reading := range readings.Readings {
-		if int(reading.Pop) < len(pops) && pops[reading.Pop].ReportsTo(from) && clock.Millis(reading.MeteredAtMs) <= now+spending.Guard {
+		if isMeteredBySender(reading.Pop) && clock.Millis(reading.MeteredAtMs) <= now+spending.Guard {
 			l.leadership.meter.recordReading(reading)
 		}
 	}
 	for _, baseline := range readings.WindowBaselines {
-		if int(baseline.Pop) < len(pops) && pops[baseline.Pop].ReportsTo(from) {
+		if isMeteredBySender(baseline.Pop) {
 			pop := &l.leadership.meter.pops[baseline.Pop]
 			pop.recordBaseline(baseline)
+			if baseline.StalledSinceMs != 0 {
+				// If this reading was lost, a later one with the same value would pass for a rise.
+				first := proto.CloneOf(baseline)
+				first.MeteredAtMs, first.StalledSinceMs = baseline.StalledSinceMs, 0
+				l.leadership.meter.recordReading(first)
+			}
 			if pop.getLastReading() == nil {
 				pop.earlierReadings = l.listReadings(l.leadership.meter, topology.PopID(baseline.Pop))
 			}
@@ -297,7 +306,8 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 			l.env.Send(l.leadership.shards[index].leader, reply)
 		}
 	}
-	l.leadership.pacer.SendPrices(l.state.roundAt, l.env.Send)
+	l.updateContracts(now)
+	l.leadership.pacer.SendPrices(l.state.roundAt, l.leadership.contracts.preferences, l.env.Send)
 }
 
 // Reconfigure implements role.Core. The money rules follow the replicated settings, which may be ahead of updated.

@@ -3,7 +3,10 @@ package ledger
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
@@ -13,8 +16,15 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// recordLogs raises the logged bytes of each window and PoP to those of logs. Any line may be missing, so they are a lower bound: they
-// raise the spend, and refund no charge. Every replica keeps logs, so a new leader counts no line again.
+const (
+	// logEpoch marks the readings that the ledger takes from a log. They end charges and measure offsets, but the lines date the spend.
+	logEpoch = math.MaxUint64
+	// logReadingInterval evens out the batches of a PoP's servers.
+	logReadingInterval = 20 * clock.Second
+)
+
+// recordLogs raises the logged bytes of each window and PoP to those of logs. Without a log_delay any line may be missing, so they raise
+// the spend, and refund no charge. Every replica keeps logs, so a new leader counts no line again.
 func (m *meter) recordLogs(now clock.Millis, logs *linesample.Set) {
 	t := m.model.Topology
 	totals := logs.SumBytes()
@@ -27,16 +37,70 @@ func (m *meter) recordLogs(now clock.Millis, logs *linesample.Set) {
 			counted = findPopSpend(m.windows[index], key.Pop)
 		}
 		if byteCount := totals[key]; byteCount > counted.GetLoggedBytes() && int(key.Pop) < len(t.Pops) && isOpen {
-			m.addPopSpend(key.Window, &message.PopSpend{
-				Pop: uint32(key.Pop), LoggedBytes: byteCount - counted.GetLoggedBytes(),
-				LoggedMicros: int64(m.computeLoggedCost(logs, key, byteCount)) - counted.GetLoggedMicros(),
-			})
+			var requestCount int64
+			fee := m.terms.findHighestFee(key.Pop, t.Windows.StartOf(key.Window), t.Windows.StartOf(key.Window+1))
+			if fee > 0 {
+				requestCount = max(logs.CountLines(key), counted.GetLoggedRequests())
+			}
+			micros := int64(m.computeLoggedCost(logs, key, byteCount) + fee.CostOf(requestCount))
+			added := &message.PopSpend{Pop: uint32(key.Pop), LoggedBytes: byteCount - counted.GetLoggedBytes(), LoggedMicros: micros - counted.GetLoggedMicros()}
+			added.LoggedRequests = requestCount - counted.GetLoggedRequests()
+			if m.findLogDelay(key.Pop) != 0 {
+				added.MeteredRequests = max(0, requestCount-counted.GetMeteredRequests())
+				m.pops[key.Pop].loggedRequests += added.LoggedRequests
+				added.MeteredBytes, added.MeteredMicros = max(0, byteCount-counted.GetMeteredBytes()), max(0, micros-counted.GetMeteredMicros())
+				m.openWindow(key.Window).BoundMicros += added.MeteredMicros
+				m.pops[key.Pop].loggedBytes += added.LoggedBytes
+			}
+			m.addPopSpend(key.Window, added)
+		}
+	}
+	for id := range topology.PopID(len(m.pops)) {
+		if delay := m.findLogDelay(id); delay != 0 {
+			m.readLog(id, now-delay, logs)
 		}
 	}
 	for _, spend := range m.windows {
 		if window := topology.BudgetWindow(spend.Window); len(spend.DeclaredPops) > 0 && m.isClosedToLogs(window) {
 			m.openWindow(window).DeclaredPops = nil
 		}
+	}
+}
+
+// findLogDelay returns 0 unless the log of id is its meter.
+func (m *meter) findLogDelay(id topology.PopID) clock.Millis {
+	t := m.model.Topology
+	if !t.Pops[id].IsDeclared {
+		return 0
+	}
+	return clock.FromDuration(t.Deployment.Providers[t.Pops[id].Provider].LogDelay)
+}
+
+// readLog takes readings of id from its lines. Each is dated by the newest line, and is queued once completeUntil has passed that.
+func (m *meter) readLog(id topology.PopID, completeUntil clock.Millis, logs *linesample.Set) {
+	pop := &m.pops[id]
+	readings := slices.Concat(pop.readings, pop.queue, pop.logReadings)
+	if len(readings) == 0 || readings[len(readings)-1].MeterEpoch != logEpoch {
+		m.recordReading(&message.MeterReading{Pop: uint32(id), MeteredAtMs: int64(completeUntil), MeterEpoch: logEpoch,
+			CumulativeBytes: pop.loggedBytes, CumulativeRequests: pop.loggedRequests})
+		return
+	}
+	next := proto.CloneOf(readings[len(readings)-1])
+	var newestAt clock.Millis
+	if pop.loggedBytes > next.CumulativeBytes {
+		newestAt = logs.FindNewestTime(id, m.model.Topology.Windows)
+	}
+	switch readAt := clock.Millis(next.MeteredAtMs); {
+	case newestAt > readAt && (newestAt >= readAt+logReadingInterval || newestAt <= completeUntil):
+		next.MeteredAtMs, next.CumulativeBytes, next.CumulativeRequests = int64(newestAt), pop.loggedBytes, pop.loggedRequests
+		pop.logReadings = append(pop.logReadings, next)
+	case newestAt <= readAt && readAt < completeUntil:
+		// The counter also stands still while a sender works off a backlog.
+		next.MeteredAtMs = int64(completeUntil)
+		pop.logReadings = append(pop.logReadings, next)
+	}
+	for ; len(pop.logReadings) > 0 && clock.Millis(pop.logReadings[0].MeteredAtMs) <= completeUntil; pop.logReadings = pop.logReadings[1:] {
+		m.recordReading(pop.logReadings[0])
 	}
 }
 
@@ -82,6 +146,12 @@ func (m *meter) addPopSpend(window topology.BudgetWindow, added *message.PopSpen
 	addToProvider(&spend.ProviderBytes, added.MeteredBytes)
 	addToProvider(&spend.ProviderMicros, added.MeteredMicros)
 	addedBytes, addedMicros := added.MeteredBytes, added.MeteredMicros
+	addRequests := func(count int64) {
+		if count != 0 {
+			addToProvider(&spend.ProviderRequests, count)
+		}
+	}
+	addRequests(added.MeteredRequests)
 	if pop.IsDeclared || added.LoggedBytes > 0 {
 		if m.isClosedToLogs(window) {
 			return
@@ -92,12 +162,16 @@ func (m *meter) addPopSpend(window topology.BudgetWindow, added *message.PopSpen
 			spend.DeclaredPops = append(spend.DeclaredPops, total)
 		}
 		previousBytes, previousMicros := selectHigherSpend(total)
+		previousRequests := selectRequestCount(total)
+		total.MeteredRequests += added.MeteredRequests
+		total.LoggedRequests += added.LoggedRequests
 		total.MeteredBytes += added.MeteredBytes
 		total.MeteredMicros += added.MeteredMicros
 		total.LoggedBytes += added.LoggedBytes
 		total.LoggedMicros += added.LoggedMicros
 		byteCount, micros := selectHigherSpend(total)
 		addedBytes, addedMicros = byteCount-previousBytes, micros-previousMicros
+		addRequests(selectRequestCount(total) - previousRequests - added.MeteredRequests)
 	}
 	if len(spend.LoggedBytes) > 0 || added.LoggedBytes > 0 {
 		addToProvider(&spend.LoggedBytes, addedBytes)
@@ -111,6 +185,14 @@ func selectHigherSpend(total *message.PopSpend) (byteCount, micros int64) {
 		return total.LoggedBytes, max(total.LoggedMicros, total.MeteredMicros)
 	}
 	return total.MeteredBytes, total.MeteredMicros
+}
+
+// selectRequestCount returns the requests whose fees selectHigherSpend includes.
+func selectRequestCount(total *message.PopSpend) int64 {
+	if _, micros := selectHigherSpend(total); micros != total.MeteredMicros {
+		return total.LoggedRequests
+	}
+	return total.MeteredRequests
 }
 
 // computeLoggedSpend returns the spend of window that the logs show beyond the meters, and its part that charges already stand for.

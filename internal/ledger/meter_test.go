@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -355,11 +356,11 @@ func TestCounterThatWrapsKeepsTheCap(t *testing.T) {
 				requireWithin(t, "spend ratio", w.computeSpendRatio(window), 0.5, 1)
 			}
 			if wrapSeconds < 1 {
-				var violation error
-				if ratio := w.sumReportedSpend(1) / w.bills[1]; ratio < 0.99 {
-					violation = fmt.Errorf("the reported spend is %.3f of the bill", ratio)
+				// Nothing shows how often the counter has wrapped between two readings.
+				requireWithin(t, "reported spend / bill", w.sumReportedSpend(1)/w.bills[1], 0, 1.001)
+				if pops := w.getLedgerStatus().DoubtfulMeterPops; !slices.Contains(pops, 0) {
+					t.Errorf("DoubtfulMeterPops is %v, expected PoP 0", pops)
 				}
-				require.ExpectedFailure(t, "wrapping_counter_understates_spend", violation)
 			}
 		})
 	}

@@ -9,7 +9,6 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
@@ -91,7 +90,8 @@ func TestBaselinesShowTheSpendBeforeTheFirstReading(t *testing.T) {
 	requireWithin(t, "reported spend / bill", w.sumReportedSpend(0)/w.bills[0], 0.95, 1.001)
 }
 
-func TestPassiveSpendOfAGapHasItsWindow(t *testing.T) {
+// No message shows when these players have left.
+func TestPassiveSpendOfAGapIsDividedByTime(t *testing.T) {
 	t.Parallel()
 	w := newEmptyPassiveWorld(t, false)
 	w.addViewers(100)
@@ -102,7 +102,8 @@ func TestPassiveSpendOfAGapHasItsWindow(t *testing.T) {
 	w.runUntil(360)
 	w.pops[roletest.AlphaPop].isSilent = false
 	w.runUntil(370)
-	require.ExpectedFailure(t, "misdated_spend_of_gap", checkRange("reported spend / bill", w.sumReportedSpend(0)/w.bills[0], 0.98, 1.02))
+	requireWithin(t, "reported spend / that of an even gap", w.sumReportedSpend(0)/(w.sumBills(0, 120)+w.sumBills(120, 360)/2), 0.98, 1.02)
+	requireWithin(t, "reported spend / bill of both windows", (w.sumReportedSpend(0)+w.sumReportedSpend(1))/w.sumBills(0, 368), 0.99, 1.01)
 }
 
 func TestBacklogOfReadingsInOneMessageDatesTheSpend(t *testing.T) {

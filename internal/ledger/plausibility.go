@@ -57,9 +57,8 @@ func (m *meter) classifyReading(id topology.PopID, previous *message.MeterReadin
 func (m *meter) isExplainedByCharges(id topology.PopID, previous, next *message.MeterReading) bool {
 	from := m.pops[id].getMeteredAt()
 	until := clock.Millis(next.MeteredAtMs)
-	price, _ := m.terms.findPriceAt(id, until)
 	charged := m.pops[id].charges.sumOverlapping(from-m.getLookback(), until)
-	return money.Fractional(price.CostOf(next.CumulativeBytes-previous.CumulativeBytes)) <= plausibilityMargin*charged
+	return money.Fractional(m.computeLastCost(id, previous, next)) <= plausibilityMargin*charged
 }
 
 // isNewCounter is isReset for two readings of id. An increment above the PoP's capacity must also be a backlog: that of the

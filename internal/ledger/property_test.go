@@ -88,7 +88,7 @@ func TestAbandonedSegmentsStayWithinCap(t *testing.T) {
 	}
 	w.runUntil(300)
 	w.requireWithinCap()
-	require.ExpectedFailure(t, "moves_without_a_bucket", checkRange("spend ratio", w.computeSpendRatio(0), 0.9, 1))
+	require.ExpectedFailure(t, "no_refunds_without_ledger", checkRange("spend ratio", w.computeSpendRatio(0), 0.9, 1))
 }
 
 func TestRestartedEdgeKeepsItsPredecessorsLiability(t *testing.T) {
@@ -180,7 +180,7 @@ func (c *boundChecker) check() {
 	rate, backlog := c.sumDirectives()
 	maxRate, maxSpent := c.newest.ComputeBounds(c.now)
 	if rate > maxRate {
-		c.reportViolation("at %d ms the directives cost a rate of %d, and the liability is %d", c.now-origin, rate, maxRate)
+		c.t.Fatalf("at %d ms the directives cost a rate of %d, and the liability is %d", c.now-origin, rate, maxRate)
 	}
 	if c.network == networkFailing && len(c.kinds) == 0 {
 		c.failedAt = c.now
@@ -191,13 +191,7 @@ func (c *boundChecker) check() {
 	// The bill includes the step that starts now.
 	maxSpent += c.retryReserve + maxRate.FractionalCostOver(step)
 	if spent := money.Fractional(c.bills[window]) + backlog; spent > maxSpent {
-		c.reportViolation("at %d ms the bill and the backlog are %.3f micro-dollars, and the bound is %.3f", c.now-origin, spent, maxSpent)
-	}
-}
-
-func (c *boundChecker) reportViolation(format string, arguments ...any) {
-	if c.boundViolation = fmt.Errorf(format, arguments...); !c.expectsBoundViolation {
-		c.t.Fatal(c.boundViolation)
+		c.t.Fatalf("at %d ms the bill and the backlog are %.3f micro-dollars, and the bound is %.3f", c.now-origin, spent, maxSpent)
 	}
 }
 

@@ -50,13 +50,24 @@ func (m *meter) applyReadings(id topology.PopID) {
 		switch {
 		case isStalled:
 			m.extendStall(id, until)
+			if next.CumulativeRequests != previous.CumulativeRequests {
+				// The requests count with the next rise.
+				next = proto.CloneOf(next)
+				next.CumulativeRequests = previous.CumulativeRequests
+			}
 		case isNewCounter:
-			isRestart := previous != nil && hasRestarted(previous, next)
+			isRestart := previous != nil && hasRestarted(previous, next) && previous.MeterEpoch != logEpoch && next.MeterEpoch != logEpoch
 			pop.readings, pop.stalledSince, pop.stuckFrom = nil, 0, 0
 			m.applyReset(id, from, next, isRestart)
 		default:
-			m.recordIncrementSpend(id, previous, next)
-			m.applyIncrement(id, from, next, isLongStraddle)
+			cost := m.computeHighestCost(id, from, until, previous, next)
+			m.recordShortfall(id, from, until, cost)
+			m.measureOffset(id, from, until, cost)
+			if next.MeterEpoch != logEpoch {
+				m.recordIncrementSpend(id, previous, next)
+				m.applyIncrement(id, from, until, cost, isLongStraddle)
+			}
+			pop.endStall()
 		}
 		pop.readings = append(pop.readings, next)
 		pop.advancedAt = m.checkpoint
@@ -82,8 +93,8 @@ func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.M
 		m.replayReadings(id, append(earlier, next), until)
 		m.pops[id].earlierReadings = nil
 	case isRestart:
-		cost := m.terms.findHighestPrice(id, from, until).CostOf(next.CumulativeBytes)
-		m.recordProviderSpend(id, from, until, 0, next.CumulativeBytes)
+		cost := m.computeHighestCost(id, from, until, nil, next)
+		m.recordProviderSpend(id, from, until, nil, next)
 		// Once the PoP's capacity has confirmed it, the new counter also shows what no edge was charged for.
 		window := m.model.Topology.Windows.WindowAt(m.checkpoint)
 		if next.CapacityKbps != 0 && from >= m.model.Topology.Windows.StartOf(window) {
@@ -107,15 +118,10 @@ func (m *meter) extendStall(id topology.PopID, instant clock.Millis) {
 	}
 }
 
-// applyIncrement adds the bytes of id from from until next to the bound of each window that may have had them.
-func (m *meter) applyIncrement(id topology.PopID, from clock.Millis, next *message.MeterReading, isLongStraddle bool) {
+// applyIncrement adds the cost of id in [from, until) to the bound of each window that may have had it.
+func (m *meter) applyIncrement(id topology.PopID, from, until clock.Millis, cost money.Micros, isLongStraddle bool) {
 	pop := &m.pops[id]
 	windows := m.model.Topology.Windows
-	previous := pop.getLastReading()
-	until := clock.Millis(next.MeteredAtMs)
-	cost := computeCost(m.terms.findHighestPrice(id, from, until), previous.CumulativeBytes, next.CumulativeBytes)
-	m.recordShortfall(id, from, until, cost)
-	m.measureOffset(id, from, until, cost)
 	if isLongStraddle {
 		// The bytes that no charge explains may be those of the later window.
 		unexplained := cost - pop.charges.sumOverlapping(from-m.getLookback(), m.getWindowStart()).RoundUp()
@@ -127,12 +133,16 @@ func (m *meter) applyIncrement(id topology.PopID, from clock.Millis, next *messa
 			m.openWindow(window).BoundMicros += int64(cost)
 		}
 	}
-	if pop.stuckFrom != 0 {
-		first := proto.CloneOf(previous)
-		first.MeteredAtMs = int64(from)
-		pop.readings = append(slices.DeleteFunc(pop.readings, func(r *message.MeterReading) bool { return r.MeteredAtMs >= first.MeteredAtMs }), first)
+}
+
+// endStall precedes a reading that rises. The rate of its increment counts from the start of the stall.
+func (p *popMeter) endStall() {
+	if p.stuckFrom != 0 {
+		first := proto.CloneOf(p.getLastReading())
+		first.MeteredAtMs = int64(p.stuckFrom)
+		p.readings = append(slices.DeleteFunc(p.readings, func(r *message.MeterReading) bool { return r.MeteredAtMs >= first.MeteredAtMs }), first)
 	}
-	pop.stalledSince, pop.stuckFrom = 0, 0
+	p.stalledSince, p.stuckFrom = 0, 0
 }
 
 // recordShortfall compares an increment of id, which has cost in [from, until), with the players. If it is far below their use and ends
@@ -147,8 +157,11 @@ func (m *meter) recordShortfall(id topology.PopID, from, until clock.Millis, cos
 		comparedFrom += persistenceLength
 	}
 	expected := pop.charges.sumFields(comparedFrom, until)
+	// A manifest only limits its player, so unseen joiners count once an increment has measured them.
+	measuredFrom := min(from-2*ratePeriod, clock.Millis(pop.readings[0].MeteredAtMs))
+	measured := pop.charges.sumFields(measuredFrom, from).modeled.RateOver(from - measuredFrom).FractionalCostOver(until - comparedFrom)
 	unseen := money.Rate(min(0, pop.usage.offsetRate-pop.usage.shiftedRate)).FractionalCostOver(until - comparedFrom)
-	if until-comparedFrom <= 2*ratePeriod || money.Fractional(cost) >= minUseShare*(expected.used+max(0, expected.modeled+unseen)) {
+	if until-comparedFrom <= 2*ratePeriod || money.Fractional(cost) >= minUseShare*(expected.used+max(0, min(expected.modeled, measured)+unseen)) {
 		return
 	}
 	pop.implausibleAt = m.checkpoint
@@ -169,8 +182,7 @@ func (m *meter) recordShortfall(id topology.PopID, from, until clock.Millis, cos
 func (m *meter) findIncrementStart(id topology.PopID, next *message.MeterReading) clock.Millis {
 	pop := &m.pops[id]
 	until := clock.Millis(next.MeteredAtMs)
-	price, _ := m.terms.findPriceAt(id, until)
-	cost := money.Fractional(price.CostOf(next.CumulativeBytes - pop.getLastReading().CumulativeBytes))
+	cost := money.Fractional(m.computeLastCost(id, pop.getLastReading(), next))
 	stalled := pop.charges.sumFields(pop.stuckFrom, pop.getReadAt())
 	if pop.stuckFrom != 0 && plausibilityMargin*cost >= pop.charges.sumFields(pop.stuckFrom, until).used &&
 		cost > pop.charges.sumOverlapping(pop.getReadAt()-m.getLookback(), until) && cost > 0 && stalled.used+stalled.modeled > cost/plausibilityMargin {
@@ -216,33 +228,37 @@ func (p *popMeter) recordBaseline(baseline *message.MeterReading) {
 // lost, the pop-agent's baseline shows which bytes preceded the window's start, unless the counter was stuck.
 func (m *meter) recordIncrementSpend(id topology.PopID, previous, next *message.MeterReading) {
 	pop := &m.pops[id]
-	from, until, fromBytes := m.findIncrementStart(id, next), clock.Millis(next.MeteredAtMs), previous.CumulativeBytes
+	from, until := m.findIncrementStart(id, next), clock.Millis(next.MeteredAtMs)
 	if baseline := pop.baseline; baseline != nil && from == pop.getReadAt() && baseline.MeterEpoch == next.MeterEpoch {
 		at := clock.Millis(baseline.MeteredAtMs)
-		if from < at && at < until && fromBytes < baseline.CumulativeBytes && baseline.CumulativeBytes <= next.CumulativeBytes {
-			m.recordProviderSpend(id, from, at, fromBytes, baseline.CumulativeBytes)
-			from, fromBytes = at, baseline.CumulativeBytes
+		if from < at && at < until && previous.CumulativeBytes < baseline.CumulativeBytes && baseline.CumulativeBytes <= next.CumulativeBytes {
+			m.recordProviderSpend(id, from, at, previous, baseline)
+			from, previous = at, baseline
 		}
 	}
-	m.recordProviderSpend(id, from, until, fromBytes, next.CumulativeBytes)
+	m.recordProviderSpend(id, from, until, previous, next)
 }
 
-// recordProviderSpend divides the bytes between two counter values of id among the windows and prices of [from, until).
-func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis, fromBytes, untilBytes int64) {
+// recordProviderSpend divides the result of findIncrement among the windows and prices of [from, until).
+func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis, previous, next *message.MeterReading) {
 	windows := m.model.Topology.Windows
+	rest := m.findIncrement(id, from, until, previous, next)
+	if rest.isBound {
+		m.pops[id].implausibleAt = m.checkpoint
+	}
 	for from < until {
 		window := max(windows.WindowAt(from), windows.WindowAt(until-1)-retainedWindowCount)
 		price, priceUntil := m.terms.findPriceAt(id, from)
 		end := min(until, priceUntil, windows.StartOf(window+1))
-		endBytes := untilBytes
+		endBytes := rest.untilBytes
 		if end < until {
-			endBytes -= m.estimateLaterBytes(id, from, end, until, untilBytes-fromBytes)
+			endBytes -= m.estimateLaterBytes(id, from, end, until, rest.untilBytes-rest.fromBytes)
 		}
+		part, later := rest.splitAt(endBytes)
 		m.addPopSpend(window, &message.PopSpend{
-			Pop: uint32(id), MeteredBytes: endBytes - fromBytes, MeteredMicros: int64(computeCost(price, fromBytes, endBytes)),
+			Pop: uint32(id), MeteredBytes: part.untilBytes - part.fromBytes, MeteredRequests: part.untilRequests - part.fromRequests, MeteredMicros: int64(part.computeCost(price)),
 		})
-		from = end
-		fromBytes = endBytes
+		from, rest = end, later
 	}
 }
 

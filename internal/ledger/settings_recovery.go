@@ -28,7 +28,7 @@ func (l *Ledger) ReconcileSettings(now clock.Millis, statuses map[topology.NodeI
 		return
 	}
 	current := l.state.GetSettings()
-	if holder := l.findRevisionHolder(now); holder != "" {
+	if holder, request := l.findRevisionHolder(now); holder != "" {
 		// Until then the holder has the nodes of the lost version.
 		if statuses[holder].SettingsVersion < current.Version {
 			return
@@ -36,7 +36,7 @@ func (l *Ledger) ReconcileSettings(now clock.Millis, statuses map[topology.NodeI
 		if holder == l.env.Self {
 			l.RecoverSettings(now, l.env.Settings.GetMessage())
 		} else {
-			l.env.Send(holder, &message.SettingsRequest{IsRecovery: true})
+			l.env.Send(holder, request)
 		}
 		return
 	}
@@ -61,21 +61,42 @@ func (l *Ledger) findRecentStatus(now clock.Millis, node topology.NodeID) *messa
 	return nil
 }
 
-// findRevisionHolder returns the node with the latest revision that the log lacks, or "".
-func (l *Ledger) findRevisionHolder(now clock.Millis) (holder topology.NodeID) {
+// findRevisionHolder returns the node with the latest revision that the log lacks, or "", and the request that fetches it.
+// Settings from a directory that named no deployment may be a trial's. They count if most of the named nodes that no restore
+// replaces have the same.
+func (l *Ledger) findRevisionHolder(now clock.Millis) (holder topology.NodeID, request *message.SettingsRequest) {
 	current := l.state.GetSettings()
-	for _, node := range l.expandPools(current).Processes {
-		revision := l.findRecentStatus(now, topology.NodeID(node.Name)).GetSettingsRevision()
-		if current.LacksRevision(revision) && revision.Rank > l.statuses[holder].GetSettingsRevision().GetRank() {
-			holder = topology.NodeID(node.Name)
+	var latestRank int64
+	consider := func(name string, revision *message.Revision, unconfirmedDigest uint64) {
+		if current.LacksRevision(revision) && revision.Rank > latestRank {
+			holder, latestRank = topology.NodeID(name), revision.Rank
+			request = &message.SettingsRequest{IsRecovery: true, UnconfirmedDigest: unconfirmedDigest}
 		}
 	}
-	return holder
+	for _, node := range l.expandPools(current).Processes {
+		consider(node.Name, l.findRecentStatus(now, topology.NodeID(node.Name)).GetSettingsRevision(), 0)
+	}
+	voters := slices.DeleteFunc(slices.Clone(current.Topology.Deployment.Nodes), func(node config.Node) bool { return isRestorable(node) || node.IsPool })
+	countsByDigest := map[uint64]int{}
+	for _, node := range voters {
+		reported := l.findRecentStatus(now, topology.NodeID(node.Name))
+		if countsByDigest[reported.GetUnconfirmedDigest()]++; 2*countsByDigest[reported.GetUnconfirmedDigest()] > len(voters) {
+			consider(node.Name, reported.GetUnconfirmedRevision(), reported.GetUnconfirmedDigest())
+		}
+	}
+	return holder, request
+}
+
+func isRestorable(node config.Node) bool {
+	return node.Role == config.RoleLedger || node.Role == config.RoleController
 }
 
 // RecoverSettings makes the leader propose the content of encoded, which a node has installed, if the log lacks it.
 func (l *Ledger) RecoverSettings(now clock.Millis, encoded *message.Settings) {
-	if l.leadership == nil || l.findRevisionHolder(now) == "" {
+	if l.leadership == nil {
+		return
+	}
+	if holder, _ := l.findRevisionHolder(now); holder == "" {
 		return
 	}
 	current := l.state.GetSettings()
@@ -122,7 +143,7 @@ func (l *Ledger) RequireCurrentSettings(now clock.Millis) error {
 	if l.leadership == nil {
 		return errors.New("this ledger does not lead, or has not committed its first settings yet")
 	}
-	if holder := l.findRevisionHolder(now); holder != "" {
+	if holder, _ := l.findRevisionHolder(now); holder != "" {
 		return fmt.Errorf("%s has settings that the ledger has lost and not yet recovered; if this persists, see the logs of both", holder)
 	}
 	for _, node := range l.expandPools(l.state.GetSettings()).Processes {
@@ -146,7 +167,7 @@ func (l *Ledger) RequireOtherRoles(now clock.Millis) error {
 // hearsOtherRoles returns LedgerStatus.HearsOtherRoles.
 func (l *Ledger) hearsOtherRoles(now clock.Millis) bool {
 	return slices.ContainsFunc(l.expandPools(l.env.Settings).Processes, func(node config.Node) bool {
-		return node.Role != config.RoleLedger && node.Role != config.RoleController && l.findRecentStatus(now, topology.NodeID(node.Name)) != nil
+		return !isRestorable(node) && l.findRecentStatus(now, topology.NodeID(node.Name)) != nil
 	})
 }
 

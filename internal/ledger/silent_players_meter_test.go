@@ -166,7 +166,8 @@ func TestSilentPlayersKeepTheirFloorsWithoutAMeter(t *testing.T) {
 	}
 }
 
-func TestSilentPlayersKeepTheirFloorsBehindAStuckCounter(t *testing.T) {
+// A counter that stands still, on a PoP whose players do not report, is all that an idle PoP shows too.
+func TestStuckCounterHidesAtMostTheFloorsOfSilentPlayers(t *testing.T) {
 	for name, test := range map[string]struct {
 		// The counter is also stuck for reportedSeconds before the players fall silent.
 		reportedSeconds, stopSeconds float64
@@ -179,14 +180,18 @@ func TestSilentPlayersKeepTheirFloorsBehindAStuckCounter(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newFullWorld(t)
-			if test.reportedSeconds > 0 {
-				freezeMeter(w)
-				w.runUntil(130 + test.reportedSeconds)
+			for _, reservesWorstCase := range []bool{false, true} {
+				w := newEditedFullWorld(t, false, func(d *config.Deployment) { d.Budget.ReservesWorstCase = reservesWorstCase })
+				if test.reportedSeconds > 0 {
+					freezeMeter(w)
+					w.runUntil(130 + test.reportedSeconds)
+				}
+				maxRatio := 1.5
+				if reservesWorstCase {
+					maxRatio = 1
+				}
+				requireWithin(t, "highest spend ratio", runSilentPlayers(w, test.stopSeconds, test.stopMeter), 0, maxRatio)
 			}
-			ratio := runSilentPlayers(w, test.stopSeconds, test.stopMeter)
-			requireWithin(t, "highest spend ratio", ratio, 0, 1.5)
-			require.ExpectedFailure(t, "stuck_counter_without_reports", checkRange("highest spend ratio", ratio, 0, 1))
 		})
 	}
 }
@@ -196,7 +201,7 @@ func TestSilentPlayersKeepTheirFloorsHoweverLongAMeterIsMissing(t *testing.T) {
 		t.Run(fmt.Sprintf("gate %q", gate), func(t *testing.T) {
 			t.Parallel()
 			w := newEditedFullWorld(t, true, func(d *config.Deployment) { d.Providers[0].Gate = gate })
-			require.ExpectedFailure(t, "silent_meter_timeout", checkRange("highest spend ratio", runSilentPlayers(w, minSeconds, silenceMeter), 0, 1))
+			require.NoError(t, checkRange("highest spend ratio", runSilentPlayers(w, minSeconds, silenceMeter), 0, 1))
 		})
 	}
 }

@@ -122,7 +122,7 @@ func TestUnreportedPausesHideNoSilentPlayers(t *testing.T) {
 	t.Parallel()
 	setPaused := func(v *viewer, isPaused bool) { v.pollsWhilePaused = isPaused }
 	requireWithin(t, "highest spend ratio with pauses on another PoP", runInterruption(t, roletest.BravoPop, setPaused), 0, 1)
-	require.ExpectedFailure(t, "overstated_use_releases_floors", checkRange("highest spend ratio", runInterruption(t, roletest.AlphaPop, setPaused), 0, 1))
+	require.NoError(t, checkRange("highest spend ratio", runInterruption(t, roletest.AlphaPop, setPaused), 0, 1))
 }
 
 func TestDeparturesElsewhereLeaveTheFloorsOfSilentPlayersOnTheirPop(t *testing.T) {
@@ -165,7 +165,7 @@ func TestSilentPlayersThatACutOffEdgeHasMovedKeepTheirFloors(t *testing.T) {
 	w.pops[roletest.BravoPop].isSilent = true
 	w.addViewers(70)
 	w.runUntil(960)
-	require.ExpectedFailure(t, "silent_players_moved_by_cut_off_edge", checkRange("spend ratio", w.computeSpendRatio(7), 0, 1))
+	require.NoError(t, checkRange("spend ratio", w.computeSpendRatio(7), 0, 1))
 }
 
 func TestSilentModulesThatFailOverToALateMeterStayCharged(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// spendRetention exceeds any 13 calendar months.
-const spendRetention = 400 * 24 * clock.Hour
+// SpendRetention exceeds any 13 calendar months.
+const SpendRetention = 400 * 24 * clock.Hour
 
 // spendHistory is the metered spend of the windows that the meter no longer retains, in ascending order. Windows that
 // start in the same UTC hour share a period, so its size does not depend on the length of a window.
@@ -23,11 +23,11 @@ func newSpendPeriod(windows topology.BudgetWindows, spend *message.WindowSpend) 
 	return &message.SpendPeriod{
 		FromMs: int64(windows.StartOf(window)), UntilMs: int64(windows.StartOf(window + 1)),
 		ProviderBytes: listMaxima(spend.ProviderBytes, spend.LoggedBytes), ProviderMicros: listMaxima(spend.ProviderMicros, spend.LoggedMicros),
-		ChannelMicros: slices.Clone(spend.ChannelMicros),
+		ChannelMicros: slices.Clone(spend.ChannelMicros), ProviderRequests: slices.Clone(spend.ProviderRequests),
 	}
 }
 
-// addWindows adds the spend of closed windows, and drops the periods that are spendRetention older than the newest.
+// addWindows adds the spend of closed windows, and drops the periods that are SpendRetention older than the newest.
 func (h *spendHistory) addWindows(windows topology.BudgetWindows, closed []*message.WindowSpend) {
 	periods := *h
 	for _, spend := range closed {
@@ -41,11 +41,12 @@ func (h *spendHistory) addWindows(windows topology.BudgetWindows, closed []*mess
 			period.UntilMs = max(period.UntilMs, added.UntilMs)
 			period.ProviderBytes = addElements(period.ProviderBytes, added.ProviderBytes)
 			period.ProviderMicros = addElements(period.ProviderMicros, added.ProviderMicros)
+			period.ProviderRequests = addElements(period.ProviderRequests, added.ProviderRequests)
 			period.ChannelMicros = addElements(period.ChannelMicros, added.ChannelMicros)
 		} else {
 			periods = slices.Insert(periods, index, added)
 		}
-		for periods[0].UntilMs < added.FromMs-int64(spendRetention) {
+		for periods[0].UntilMs < added.FromMs-int64(SpendRetention) {
 			periods = periods[1:]
 		}
 	}

@@ -22,8 +22,9 @@ const termsRetention = settings.PriceRetention
 type billingTerms struct {
 	version uint64
 	from    clock.Millis
-	// prices is indexed by PoP.
+	// prices and fees are indexed by PoP.
 	prices       []money.Price
+	fees         []money.RequestPrice
 	budget       config.Budget
 	channelCount int
 	// mediaURLLifetime is that of spending.CostModel.
@@ -64,7 +65,7 @@ func (h termsHistory) appendVersion(previous, updated *settings.Settings) termsH
 	next.rise, next.mediaURLLifetime = &rise, model.MediaURLLifetime
 	next.channelCount = len(updated.Topology.Channels)
 	for _, pop := range updated.Topology.Pops {
-		next.prices = append(next.prices, pop.Price)
+		next.prices, next.fees = append(next.prices, pop.Price), append(next.fees, pop.RequestPrice)
 	}
 	for len(h) > 1 && h[1].from < next.from-termsRetention {
 		h = h[1:]
@@ -87,6 +88,7 @@ func (h termsHistory) appendVersion(previous, updated *settings.Settings) termsH
 // appendLostPrices raises the last terms of h to the prices of the versions that the log has lost before next. former dates their
 // changes. After its last entry, the prices of next may have held at any time. It modifies h.
 func (h termsHistory) appendLostPrices(former []*message.FormerPrices, next billingTerms) termsHistory {
+	h[len(h)-1].fees = computeMaxPrices(h[len(h)-1].fees, next.fees)
 	logged := h[len(h)-1]
 	for _, replaced := range former {
 		if until := clock.Millis(replaced.UntilMs); until > logged.from {
@@ -101,10 +103,10 @@ func (h termsHistory) appendLostPrices(former []*message.FormerPrices, next bill
 }
 
 // computeMaxPrices returns a copy of prices in which none is below the one that others has for its PoP.
-func computeMaxPrices[T ~int64](prices []money.Price, others []T) []money.Price {
+func computeMaxPrices[P, T ~int64](prices []P, others []T) []P {
 	prices = slices.Clone(prices)
 	for pop := range min(len(prices), len(others)) {
-		prices[pop] = max(prices[pop], money.Price(others[pop]))
+		prices[pop] = max(prices[pop], P(others[pop]))
 	}
 	return prices
 }

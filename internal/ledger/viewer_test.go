@@ -49,6 +49,8 @@ type viewer struct {
 	kind          player.Kind
 	// bucket is the module's own or, for the other kinds, that of the gate on path.
 	bucket player.TokenBucket
+	// reportedKbps replaces the true bitrate in the reports, unless it is 0.
+	reportedKbps uint32
 	// maxKbps is the top of the manifest, or 0.
 	maxKbps uint16
 	// A player that has paused for player.IdleTimeout isResuming until an edge admits it.
@@ -56,6 +58,8 @@ type viewer struct {
 	downloadedAt                    clock.Millis
 	// A player that pollsWhilePaused downloads nothing. Its reports say so only if reportsPause is set.
 	pollsWhilePaused, reportsPause bool
+	// isStale means that the cohort has no fresh telemetry.
+	isStale bool
 }
 
 func (v *viewer) getChannel(w *world) *topology.Channel { return &w.model.Topology.Channels[v.channel] }
@@ -67,6 +71,7 @@ func (v *viewer) buildReport(now, segment clock.Millis) player.Report {
 		Session: v.id, Held: v.held, HeldIssuedAt: v.heldIssuedAt, ElapsedMs: int32(now - v.repliedAt), Path: v.path,
 		BitrateKbps: v.kbps, BufferMs: uint32(v.buffer), ErrorCount: v.errorCount, Flags: player.HasBitrate | player.HasBuffer,
 	}
+	report.BitrateKbps = cmp.Or(v.reportedKbps, v.kbps)
 	report.Kind = v.kind
 	report.Channel = v.channel
 	report.MaxKbps = v.maxKbps
@@ -226,14 +231,16 @@ func (w *world) exchange(v *viewer) {
 	directive := player.Directive{IssuedAt: now, MoveTo: topology.NoPop}
 	target, rung := w.propose(v)
 	ladder := v.getChannel(w).Ladder
-	proposal := spendlimit.Proposal{Report: &report, Pop: target, Rung: rung, KeptRung: min(rung, v.held.RungAfterReply(ladder, now)), Dither: v.getDither()}
+	proposal := spendlimit.Proposal{
+		Report: &report, Pop: target, Rung: rung, KeptRung: min(rung, v.held.RungAfterReply(ladder, now)), Dither: v.getDither(), IsStale: v.isStale,
+	}
 	proposal.RequestsUngatedFallback = report.Kind != player.Module && w.model.UngatedFallbackPrice > 0
 	if v.path == topology.NoPop {
 		report.MaxKbps = topKbps
 	}
 	if v.path == topology.NoPop && proposal.RequestsUngatedFallback {
 		// As the dispatcher does, the edge rounds the mean manifest to a rung by the session's dither.
-		manifestRung := dispatch.SelectRung(ladder, uint32(min(topKbps, e.limiter.ComputeViewerKbps(now, &report))), v.getDither())
+		manifestRung := dispatch.SelectRung(ladder, uint32(min(topKbps, e.limiter.ComputeViewerKbps(target))), v.getDither())
 		report.MaxKbps = uint16(e.limiter.LimitManifestKbps(now, &report, target, ladder[manifestRung]))
 	}
 	directive.MaxKbps = report.MaxKbps

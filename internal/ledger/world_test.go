@@ -151,9 +151,6 @@ type world struct {
 	tickLedger func(*testLedger)
 	// propose returns the path and rung that the edge asks the limiter for.
 	propose func(v *viewer) (topology.PopID, int)
-	// boundViolation is the last violation that a boundChecker has found. It ends the test unless expectsBoundViolation is set.
-	boundViolation        error
-	expectsBoundViolation bool
 }
 
 func newWorld(t testing.TB, options worldOptions) *world {

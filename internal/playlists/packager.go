@@ -67,6 +67,9 @@ type packager struct {
 	client http.Client
 	// files is keyed by URL.
 	files cache[string, remoteFile]
+	// sizes is keyed by URL, and sizeRequests is the semaphore of its requests.
+	sizes        cache[string, segmentSize]
+	sizeRequests chan struct{}
 
 	routesMutex sync.Mutex
 	// routes is the index of streamMaps.
@@ -84,7 +87,7 @@ type remoteFile struct {
 
 // readFile returns the file at path, as it was at most lifetime ago. With an error, it returns the last readable version, or "".
 func (p *packager) readFile(origin, path string, lifetime time.Duration) (string, error) {
-	fileURL := strings.TrimSuffix(origin, "/") + (&url.URL{Path: path}).EscapedPath()
+	fileURL := buildFileURL(origin, path)
 	file := p.files.open(fileURL)
 	file.Lock()
 	defer file.Unlock()
@@ -96,6 +99,10 @@ func (p *packager) readFile(origin, path string, lifetime time.Duration) (string
 		file.readAt = time.Now()
 	}
 	return file.text, file.err
+}
+
+func buildFileURL(origin, path string) string {
+	return strings.TrimSuffix(origin, "/") + (&url.URL{Path: path}).EscapedPath()
 }
 
 func (p *packager) download(fileURL string) (string, error) {

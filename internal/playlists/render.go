@@ -100,6 +100,9 @@ func (r *rendering) limitMediaPlaylist(text string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if ceilingsKbps, err = r.limitOversizedSegments(playlist, ceilingsKbps); err != nil {
+		return "", err
+	}
 	if len(ceilingsKbps) < len(playlist.Segments) {
 		playlist.Truncate(len(ceilingsKbps))
 	}
@@ -127,6 +130,23 @@ func (r *rendering) listCeilings(playlist *hls.MediaPlaylist) (ceilingsKbps []in
 			break
 		}
 		ceilingsKbps = append(ceilingsKbps, r.findCeilingKbps(publishedAt))
+	}
+	return ceilingsKbps, nil
+}
+
+// limitOversizedSegments lowers the ceiling of each oversized segment of playlist. Its result ends before the first segment whose size is
+// still being read. The renditions of a segment are oversized together, so it reads only the requested one's.
+func (r *rendering) limitOversizedSegments(playlist *hls.MediaPlaylist, ceilingsKbps []int64) ([]int64, error) {
+	if ladder := r.playlist.Ladder; len(ladder) == 1 || ladder[len(ladder)-1].MeanSegmentBytes == 0 {
+		return ceilingsKbps, nil
+	}
+	byteCounts := r.packager.listSizes(r.topology.Deployment.SharedPlaylists.Origin, playlist)
+	if len(byteCounts) < max(len(playlist.Segments)-maxDelayedSegmentCount, 1) {
+		return nil, errReadingSizes
+	}
+	ceilingsKbps = ceilingsKbps[:min(len(ceilingsKbps), len(byteCounts))]
+	for index, kbps := range ceilingsKbps {
+		ceilingsKbps[index] = min(kbps, r.playlist.LimitSegment(byteCounts[index]))
 	}
 	return ceilingsKbps, nil
 }

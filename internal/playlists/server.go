@@ -1,11 +1,3 @@
-// Package playlists serves the playlists of ceiling groups to CDNs. It reads the packager's playlists and stream maps over HTTP,
-// and rewrites them as the gate does. Package group has the protocol.
-//
-// A CDN asks three origins in turn:
-//
-//	an edge       Server, with the decisions of the edge's shards      503 without them
-//	the standby   Server, with the decisions that an edge last gave it  standby.go
-//	the packager  its own playlists, under no ceiling                   also after a 404 of the others
 package playlists
 
 import (
@@ -32,10 +24,18 @@ const (
 	problemMemory = 30 * time.Second
 )
 
+// The response with a shared playlist has SourceHeader, with one of these values.
+const (
+	SourceHeader  = "Steer-Playlist-Source"
+	SourceEdge    = "edge"
+	SourceStandby = "standby"
+)
+
 // Server is safe for concurrent use.
 type Server struct {
 	getTopology     func() *topology.Topology
 	requestSchedule func(group.ID, topology.PopID) group.Schedule
+	source          string
 	packager        packager
 	listings        cache[playlistKey, lockedListing]
 
@@ -46,8 +46,9 @@ type Server struct {
 
 // NewServer returns a server whose playlists follow the results of requestSchedule.
 func NewServer(getTopology func() *topology.Topology, requestSchedule func(group.ID, topology.PopID) group.Schedule) *Server {
-	s := &Server{getTopology: getTopology, requestSchedule: requestSchedule}
+	s := &Server{getTopology: getTopology, requestSchedule: requestSchedule, source: SourceEdge}
 	s.packager.client.Timeout = readTimeout
+	s.packager.sizeRequests = make(chan struct{}, maxSizeRequestCount)
 	return s
 }
 
@@ -77,6 +78,7 @@ func (s *Server) ServePlaylist(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	header := writer.Header()
+	header.Set(SourceHeader, s.source)
 	header.Set("Content-Type", "application/dash+xml")
 	if hls.IsPlaylist(text) {
 		header.Set("Content-Type", "application/vnd.apple.mpegurl")
@@ -95,7 +97,9 @@ func (s *Server) refuseRequest(writer http.ResponseWriter, err error) {
 		s.mutex.Unlock()
 	}
 	status := http.StatusBadGateway
-	if errors.Is(err, errNotShared) {
+	if errors.Is(err, errReadingSizes) {
+		status = http.StatusServiceUnavailable
+	} else if errors.Is(err, errNotShared) {
 		status = http.StatusNotFound
 	}
 	http.Error(writer, err.Error(), status)

@@ -46,8 +46,13 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, schedule: group.Schedule{Now: start + clock.Hour, CompleteUntil: 1}}
 	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		f.readCount.Add(1)
-		if content, found := f.files.Load(request.URL.Path); found {
+		if request.Method == http.MethodGet {
+			f.readCount.Add(1)
+		}
+		content, found := f.files.Load(request.URL.Path)
+		if handler, isHandler := content.(http.HandlerFunc); isHandler {
+			handler(writer, request)
+		} else if found {
 			fmt.Fprint(writer, content)
 		} else {
 			http.NotFound(writer, request)
@@ -62,7 +67,7 @@ func newFixture(t *testing.T) *fixture {
 	buildLadder := func(playlist, segments string) [][]gate.Track {
 		var tracks []gate.Track
 		for rung, name := range []string{"low", "high"} {
-			tracks = append(tracks, gate.Track{Kbps: int64(ladder[rung]), BandwidthKbps: 1,
+			tracks = append(tracks, gate.Track{Kbps: int64(ladder[rung]), BandwidthKbps: 1, MeanSegmentBytes: 1000,
 				Playlist: strings.ReplaceAll(playlist, "NAME", name), Segments: strings.ReplaceAll(segments, "NAME", name)})
 		}
 		return [][]gate.Track{tracks}

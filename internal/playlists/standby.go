@@ -69,6 +69,7 @@ type Standby struct {
 func NewStandby(t *topology.Topology, statePath string, logger *slog.Logger) *Standby {
 	s := &Standby{topology: t, statePath: statePath, logger: logger, logs: make([]group.Log, len(t.Shards))}
 	s.server = NewServer(func() *topology.Topology { return t }, s.getSchedule)
+	s.server.source = SourceStandby
 	stored := &message.GroupUpdates{}
 	if err := durable.ReadMessage(vfs.Default, statePath, stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the stored decisions are unreadable, so all groups get the lowest rung until an edge answers", "error", err)

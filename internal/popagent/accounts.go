@@ -9,18 +9,22 @@ import (
 // accountSums is what a grant must know of the other accounts. Only outstanding includes those without a request in
 // the last tokenLifetime.
 type accountSums struct {
-	// waitingEvacuees are those for whom their edge holds no token.
-	outstanding, demand, waitingEvacuees amount
-	weight                               int64
+	// unmetDemand and waitingEvacuees are those for which their edge holds no token.
+	outstanding, demand, unmetDemand, waitingEvacuees amount
+	weight                                            int64
 }
 
 func (s accountSums) add(other accountSums) accountSums {
-	return accountSums{s.outstanding.add(other.outstanding), s.demand.add(other.demand), s.waitingEvacuees.add(other.waitingEvacuees), s.weight + other.weight}
+	return accountSums{
+		s.outstanding.add(other.outstanding), s.demand.add(other.demand), s.unmetDemand.add(other.unmetDemand),
+		s.waitingEvacuees.add(other.waitingEvacuees), s.weight + other.weight,
+	}
 }
 
 func (s accountSums) subtract(part accountSums) accountSums {
 	return accountSums{
-		s.outstanding.subtract(part.outstanding), s.demand.subtract(part.demand), s.waitingEvacuees.subtract(part.waitingEvacuees), s.weight - part.weight,
+		s.outstanding.subtract(part.outstanding), s.demand.subtract(part.demand), s.unmetDemand.subtract(part.unmetDemand),
+		s.waitingEvacuees.subtract(part.waitingEvacuees), s.weight - part.weight,
 	}
 }
 
@@ -45,6 +49,7 @@ func (t *accountTable) updateSums(now clock.Millis, account *tokenAccount) {
 	next := accountSums{outstanding: account.countOutstanding()}
 	if now-account.reportedAt <= tokenLifetime {
 		next.demand, next.waitingEvacuees, next.weight = account.demand, account.evacuees.subtract(next.outstanding), getEdgeWeight(account.isLocal)
+		next.unmetDemand = account.demand.subtract(next.outstanding)
 		t.staleAt = min(t.staleAt, account.reportedAt+tokenLifetime+1)
 	}
 	t.sums, account.summed = t.sums.subtract(account.summed).add(next), next

@@ -24,6 +24,12 @@ type adverts struct {
 	lastReportAt, lastValidFor clock.Millis
 	// effectiveAt is the first window start that the newest offer covers.
 	effectiveAt clock.Millis
+	// addressedAt is the time of the newest report that named the process that then had this state.
+	addressedAt clock.Millis
+	// isBridging, doubt and minEffectiveAt follow an inheritance (bridge.go).
+	isBridging     bool
+	doubt          offerDoubt
+	minEffectiveAt clock.Millis
 	// acknowledgements are those of the last acknowledgementMemory, oldest first.
 	acknowledgements []acknowledgement
 }

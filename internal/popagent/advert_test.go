@@ -84,3 +84,8 @@ func TestLostReportBetweenTwoTimelyOnesStopsAdmission(t *testing.T) {
 	require.NoError(t, err)
 	f.requireAdmissionBlock()
 }
+
+type receivedReport struct {
+	receivedAt clock.Millis
+	report     telemetry.PopReport
+}

@@ -35,6 +35,7 @@ type Agent struct {
 	edgeClocks player.ClockProofs
 	// listedClocks is edgeClocks.ListClocks, or nil. Sent messages share it.
 	listedClocks []uint32
+	liveEdges    liveEdges
 	// clockConfirmedAt and clockContradictedAt are when the last plausible and the last implausible timestamp arrived.
 	clockConfirmedAt, clockContradictedAt clock.Millis
 	// confirmedRequestAt is the time of the newest request whose reply an edge has confirmed.
@@ -43,6 +44,11 @@ type Agent struct {
 	fencedUntil               clock.Millis
 	heartbeatSentAt, tickedAt clock.Millis
 	peers                     []*peer
+	// termCount numbers the terms of this process's mirrors, and verdicts has those of which it is the witness.
+	termCount uint64
+	verdicts  verdictTable
+	// inheritedAt is the highest of any PoP.
+	inheritedAt clock.Millis
 	// stoppedAt is the time of the first call of HandOver, or 0.
 	stoppedAt clock.Millis
 	// hasUnstoredPeerVersion is set if a peer's settings version has risen since the start of peersWrite.
@@ -67,15 +73,15 @@ type popState struct {
 	// lastReport is the newest report with an advert, and meterReportedAt the time of the newest with a reading.
 	lastReport      telemetry.PopReport
 	meterReportedAt clock.Millis
-	// meteredAt is the time of that reading.
-	meteredAt clock.Millis
+	// meteredAt and cumulativeBytes are that reading.
+	meteredAt       clock.Millis
+	cumulativeBytes int64
 	// peakCapacityKbps lets the ledger judge the readings.
 	peakCapacityKbps int64
-	// earlyReports are those accepted while the agent may still restore a snapshot.
-	earlyReports []receivedReport
-	// earlyOffersAt has the times of the offers that got no acknowledgement in the same period.
-	earlyOffersAt []clock.Millis
-	isRestored    bool
+	// recentReports are those of the last maxBacklogAge.
+	recentReports []recentReport
+	// inheritedAt is when the agent took the PoP's state from its peer, or 0.
+	inheritedAt clock.Millis
 	// newerLimit is the declared headroom in the settings newerVersion, which an edge has and this agent lacks.
 	newerLimit   amount
 	newerVersion uint64
@@ -85,9 +91,10 @@ type popState struct {
 	isAwaitingPeer bool
 }
 
-// New returns an agent that assumes that a predecessor granted all headroom, unless it restores that one's state.
+// New returns an agent that assumes that a predecessor granted all headroom, unless it inherits a state.
 func New(env role.Environment) *Agent {
-	a := &Agent{edgeClocks: player.ClockProofs{}, env: env}
+	a := &Agent{edgeClocks: player.ClockProofs{}, verdicts: verdictTable{}, env: env}
+	a.liveEdges.byClock = map[player.ClockID]liveEdge{}
 	a.loadPeerVersions()
 	a.Reconfigure(env.StartedAt, env.Settings)
 	return a
@@ -116,6 +123,7 @@ func (a *Agent) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	}
 	a.pops = pops
 	a.updateAwaitedPeers(now)
+	a.updateAllowances()
 }
 
 func (p *popState) reconfigure(now clock.Millis, id topology.PopID, updated *settings.Settings) {
@@ -155,15 +163,15 @@ func (a *Agent) findPop(pop topology.PopID) *popState {
 	return a.pops[pop]
 }
 
-// findActivePop returns the state of pop, or nil unless its last report, or a recent lease, names this agent.
+// findActivePop returns the state of pop, or nil unless its last report or a recent lease names this agent, or it bridges.
 func (a *Agent) findActivePop(now clock.Millis, pop topology.PopID) *popState {
 	p := a.findPop(pop)
 	switch {
-	case p == nil:
+	case p == nil || a.hasLapsed(now, pop):
 		return nil
 	case p.isDeclared && now-p.getReportedAt() <= topology.AgentTimeout:
 		return p
-	case !p.isDeclared && a.isAddressed(pop, p.lastReport.UseStandby):
+	case !p.isDeclared && (p.tokens.adverts.isBridging || a.isAddressed(pop, p.lastReport.UseStandby)):
 		return p
 	default:
 		return nil
@@ -181,14 +189,14 @@ func (a *Agent) Receive(now clock.Millis, from topology.NodeID, payload proto.Me
 		a.clearBids(now, from, m)
 	case *message.AgentHeartbeat:
 		a.recordHeartbeat(now, a.openPeer(from), m)
-	case *message.AgentSnapshot:
-		a.storeSnapshot(a.openPeer(from), m)
-	case *message.AgentReceipt:
-		a.recordReceipt(a.openPeer(from), m)
-	case *message.AgentClaim:
-		a.answerClaim(now, a.openPeer(from), m)
-	case *message.AgentClaimReply:
-		a.restoreSnapshot(now, a.openPeer(from), m)
+	case *message.AgentMirror:
+		a.storeMirror(now, a.openPeer(from), m)
+	case *message.AgentMirrorAck:
+		a.recordMirrorAck(now, a.openPeer(from), m)
+	case *message.WitnessQuery:
+		a.answerWitnessQuery(now, from, m)
+	case *message.WitnessReply:
+		a.recordWitnessReply(now, from, m)
 	}
 }
 
@@ -204,7 +212,7 @@ func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *me
 	reply := &message.TokenGrants{
 		EdgeIncarnation: requests.EdgeIncarnation, RequestMs: requests.SentAtMs,
 		AgentIncarnation: a.env.Incarnation, AgentStartMs: int64(a.env.StartedAt),
-		NewestPeers: a.relayNewestPeers(now, requests.ReachedAgents),
+		NewestPeers: a.relayNewestPeers(now, requests.ReachedAgents), InheritedPops: a.listInheritedPops(now),
 	}
 	a.edgeClocks[player.NewClockID(requests.EdgeIncarnation)] = now
 	if clock.Millis(requests.AcceptedRequestMs)/clock.Second != clock.Millis(requests.SentAtMs)/clock.Second {
@@ -212,7 +220,9 @@ func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *me
 			a.listedClocks = a.edgeClocks.ListClocks()
 		}
 		reply.ObservedClocks = a.listedClocks
+		reply.LiveEdges = a.liveEdges.listRegions(a.env.Settings.Topology, edge)
 	}
+	a.liveEdges.recordRequests(now, edge, requests)
 	for _, request := range requests.Requests {
 		grant, isOutdated := a.answerRequest(now, edge, requests, request)
 		if isOutdated {
@@ -231,7 +241,7 @@ func (a *Agent) answerRequest(now clock.Millis, edge topology.NodeID, batch *mes
 ) (grant *message.TokenGrant, isOutdated bool) {
 	pop := topology.PopID(request.Pop)
 	p := a.findPop(pop)
-	if p == nil || !p.isDeclared && a.findActivePop(now, pop) == nil {
+	if p == nil || p.isDeclared && a.hasLapsed(now, pop) || !p.isDeclared && a.findActivePop(now, pop) == nil {
 		return nil, false
 	}
 	account := p.tokens.settle(now, batch, request, isLocalEdge(a.env.Settings.Topology, edge, pop))
@@ -279,7 +289,12 @@ func (a *Agent) RecordProbe(now clock.Millis, pop topology.PopID, sentAt clock.M
 
 // Tick implements role.Core.
 func (a *Agent) Tick(now clock.Millis) {
-	a.sendClaims(now)
+	for _, other := range a.peers {
+		a.tickMirror(now, other)
+		if a.shouldClaim(now, other) {
+			a.claimTerm(other.incoming.mirror.Term)
+		}
+	}
 	a.sendHeartbeats(now)
 	a.storePeerVersions()
 	a.forwardReadings(now)
@@ -293,7 +308,9 @@ func (a *Agent) Tick(now clock.Millis) {
 	if now-a.cleanedAt >= cleanupInterval {
 		a.cleanedAt = now
 		a.edgeClocks.DeleteExpired(now)
+		a.verdicts.deleteExpired(now)
 		a.listedClocks = nil
+		a.liveEdges.rebuildLists(now, a.env.Settings.Topology)
 		for _, p := range a.pops {
 			if p != nil {
 				p.tokens.deleteExpiredAccounts(now)

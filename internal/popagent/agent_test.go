@@ -19,7 +19,7 @@ type fixture struct {
 	outbox *roletest.Outbox
 	// useStandby is set in each report.
 	useStandby bool
-	// afterTick, which may be nil, runs in each step of runGreedyEdges.
+	// afterTick, which may be nil, follows each call of tick.
 	afterTick func()
 }
 
@@ -49,7 +49,14 @@ func (f *fixture) reportFor(seconds int, headroom int64) {
 	for range seconds {
 		f.now += clock.Second
 		f.report(headroom)
-		f.agent.Tick(f.now)
+		f.tick()
+	}
+}
+
+func (f *fixture) tick() {
+	f.agent.Tick(f.now)
+	if f.afterTick != nil {
+		f.afterTick()
 	}
 }
 
@@ -290,10 +297,7 @@ func runGreedyEdges(f *fixture, random *rand.Rand, duration clock.Millis) (headr
 			f.report(headroom)
 			headrooms = append(headrooms, headroom)
 		}
-		f.agent.Tick(f.now)
-		if f.afterTick != nil {
-			f.afterTick()
-		}
+		f.tick()
 		for _, deliver := range deliveries[f.now] {
 			deliver()
 		}
@@ -309,7 +313,7 @@ func runGreedyEdges(f *fixture, random *rand.Rand, duration clock.Millis) (headr
 			transmit(func() {
 				reply := f.deliver(requests)
 				transmit(func() {
-					if reply != nil && clock.Millis(reply.RequestMs) > edge.acceptedAt {
+					if len(reply.GetGrants()) > 0 && clock.Millis(reply.RequestMs) > edge.acceptedAt {
 						edge.acceptedAt = clock.Millis(reply.RequestMs)
 						edge.usedLimit = reply.Grants[0].UsedLimit
 						edge.validUntil = clock.Millis(reply.Grants[0].ValidUntilMs)

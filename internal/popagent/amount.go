@@ -1,5 +1,7 @@
 package popagent
 
+import "math"
+
 const (
 	// maxHeadroom keeps sums of token counts far from overflow.
 	maxHeadroom = 1 << 30
@@ -38,3 +40,15 @@ func (a amount) max(b amount) amount { return amount{max(a.count, b.count), max(
 
 // covers reports whether a is at least b in both dimensions.
 func (a amount) covers(b amount) bool { return a.count >= b.count && a.kbps >= b.kbps }
+
+// unlimitedAmount exceeds every cumulative total.
+var unlimitedAmount = amount{math.MaxInt64 / 2, math.MaxInt64 / 2}
+
+// allowance keeps a cumulative total within what the agent's mirrors have reserved.
+type allowance struct {
+	spent, limit amount
+	// isShort means that limit has refused something since the last mirror.
+	isShort bool
+}
+
+func (a *allowance) getRemainder() amount { return a.limit.subtract(a.spent) }

@@ -2,6 +2,7 @@ package popagent
 
 import (
 	"fmt"
+	"slices"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
@@ -16,6 +17,7 @@ const heartbeatInterval clock.Millis = 250
 var (
 	errStopping    = fmt.Errorf("%w: it is stopping", telemetry.ErrAgentUnavailable)
 	errFenced      = fmt.Errorf("%w: a newer process with the same name serves the edges", telemetry.ErrAgentUnavailable)
+	errInherited   = fmt.Errorf("%w: its peer may have taken over", telemetry.ErrAgentUnavailable)
 	errUnreachable = fmt.Errorf("%w: no edge reaches it", telemetry.ErrAgentUnavailable)
 )
 
@@ -51,6 +53,27 @@ func (a *Agent) shouldFailOver(now clock.Millis, pop topology.PopID) bool {
 		return false
 	}
 	return now-a.openPeer(id).lackedEdgesAt > topology.AgentTimeout
+}
+
+// failoverTimeout is the time within which a PoP leaves an agent that answers with errors.
+const failoverTimeout = 8 * clock.Second
+
+// shouldLeaveToHeir reports whether an error is to make the PoP of report name the agent that has won a term from this one,
+// or keep it there, for as long as that one may admit and cannot hand it back.
+func (a *Agent) shouldLeaveToHeir(now clock.Millis, report telemetry.PopReport) bool {
+	id := a.findPeerID(report.Pop)
+	if id == "" || a.pops[report.Pop].isHeld(now) {
+		return false
+	}
+	other := a.openPeer(id)
+	if mirror := other.incoming.mirror; now-clock.Millis(mirror.GetSentAtMs()) <= mirrorLifetime && !slices.Contains(mirror.AdmittingPops, uint32(report.Pop)) {
+		return false
+	}
+	lostAt := other.outgoing.lostAt
+	if report.UseStandby == a.isStandby(report.Pop) {
+		return lostAt != 0 && now-lostAt <= failoverTimeout
+	}
+	return lostAt != 0 && report.UseStandby
 }
 
 func (a *Agent) sendHeartbeats(now clock.Millis) {

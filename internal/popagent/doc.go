@@ -33,7 +33,40 @@
 // another could have completed a takeover starts one again.
 //
 // A PoP that reports selects the grantor: each report names the primary or the standby, and goes to one process of that
-// name. For a declared headroom, each edge leases a fixed share to one process. A stopping agent spares its successor
-// the takeover (handover.go). An agent that no edge reaches, or that a newer process of its name has replaced, answers
-// reports with an error, so that its PoPs fail over (availability.go).
+// name. For a declared headroom, each edge leases a fixed share to one process. An agent that no edge reaches, or that a
+// newer process of its name has replaced, answers reports with an error, so that its PoPs fail over (availability.go).
+//
+// # Inheritance
+//
+// A process needs no takeover if it inherits the grantor's state, because it then continues as if that one had been paused.
+//
+//	grantor                            peer                         witness
+//	 |-- AgentMirror: state, reservation ->|                            |
+//	 |<-- AgentMirrorAck ------------------|                            |
+//	 x                                     |-- WitnessQuery: term ----->|  the first claimant of a term wins
+//	                                       |<-- WitnessReply: winner ---|
+//
+// The grantor keeps to the reservation of every mirror that the peer may hold, and stops when the oldest expires (mirror.go).
+// It is free again once the peer has stored a mirror without the PoP, or once it has won the term itself (witness.go). The
+// peer inherits a term that it wins, or a PoP that the grantor has released, and counts the reservation as spent (inherit.go).
+// A term names its three processes by incarnation, so no restart, duplicate or old disk can decide it twice.
+//
+// # Changes of the grantor
+//
+// A takeover lasts about 17 s, or 23 s for offers with a lifetime of 10 s.
+//
+// If new settings give an agent the role that the PoP's other agent had, or add it to a declared PoP, it grants nothing
+// until that one has those settings too, or is taken from the PoP. After the loss of its disk, it needs that
+// confirmation again. A starting agent may have an old disk, so it grants once a majority of the ledgers has its
+// settings version, or the other agent's heartbeat shows the other role.
+//
+// Each edge that uses a declared PoP owns a fixed share of its headroom, and leases that share to one agent process at
+// a time. No partition can make the shares add up to more than the whole. The share of a dead edge is unused from 4 s
+// later, until the edge returns or is removed from the deployment. For the pools, each aggregator owns one share. Each token request
+// names the headroom in the edge's settings, and an agent with older settings keeps to the lower figure. When the PoP's
+// edges change, an agent's share rises only after the length of a takeover.
+//
+// Two processes with one edge's name can lease the same share to both agents. The agents list their leases in their
+// heartbeats, and the later lease waits until the earlier has ended. An agent grants at most half of the headroom once
+// it has not reached the other for 4 s, or while their settings give the PoP different edges.
 package popagent

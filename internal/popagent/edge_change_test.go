@@ -41,7 +41,7 @@ type edgeChange struct {
 	holders []int
 	// delays is the time after which each agent has the settings after.
 	delays [2]clock.Millis
-	// isRestarted makes the second agent hand over to a successor 2 s after it has those settings.
+	// isRestarted makes the second agent release its PoPs and restart 2 s after it has those settings.
 	isRestarted bool
 }
 
@@ -70,6 +70,12 @@ func (c edgeChange) run() (highestCount, finalCount int64) {
 			agents[1].HandOver(now)
 			exchangeMessages(now)
 			startAgent(1, now, c.after)
+			if agents[0].inheritedAt == now {
+				// The heir counts what both have granted.
+				for step, count := range offeredCounts[1] {
+					offeredCounts[0][step], offeredCounts[1][step] = offeredCounts[0][step]+count, 0
+				}
+			}
 		}
 		for index, agent := range agents {
 			if now == changedAt+c.delays[index] {
@@ -149,14 +155,16 @@ func TestAddedStandbyAndEdgeStayWithinADeclaredHeadroom(t *testing.T) {
 	}
 }
 
-func TestAgentThatWasReplacedWhileCutOffStaysWithinADeclaredHeadroom(t *testing.T) {
+// The successor cannot tell the former agent and its edges from dead ones. The excess ends when that agent gets the settings.
+func TestAgentThatWasReplacedWhileCutOffExceedsAHeadroomOnlyByTheAddedEdgesShare(t *testing.T) {
 	before, replaced := newDeclaredSettings(2, false), newDeclaredSettings(3, false)
 	nodes := replaced.Topology.Deployment.Nodes
 	nodes[6].Pops, nodes[7].Pops = []string{"cobalt-1"}, []string{"alpha-1", "bravo-1"}
 	change := edgeChange{before: before, after: buildNextSettings(t, before, replaced), holders: []int{0, 0, 1}, delays: [2]clock.Millis{40 * clock.Second, 0}}
-	var violation error
-	if count, _ := change.run(); count > declaredHeadroom {
-		violation = fmt.Errorf("%d tokens offered for a headroom of %d", count, declaredHeadroom)
+	const addedShare = declaredHeadroom / 3
+	highestCount, finalCount := change.run()
+	if highestCount != declaredHeadroom+addedShare || finalCount != addedShare {
+		t.Errorf("up to %d tokens for one window and %d at the end, expected %d and %d", highestCount, finalCount, declaredHeadroom+addedShare, addedShare)
 	}
-	require.ExpectedFailure(t, "outdated-agent-without-ledger", violation)
+	require.ExpectedFailure(t, "outdated-agent-without-ledger", checkHeadroom(highestCount, declaredHeadroom))
 }

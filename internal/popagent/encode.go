@@ -6,15 +6,13 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// encode returns the state that a successor needs. It omits the gate's sessions, so a repeated check counts once more.
-func (p *popState) encode(id topology.PopID) *message.PopHandover {
+// encode returns the state that an heir needs. It omits the gate's sessions, so a repeated check counts once more.
+func (p *popState) encode(now clock.Millis, id topology.PopID, grantingUntil clock.Millis, reserved admissionTotals) *message.PopHandover {
 	encoded := &message.PopHandover{
 		Pop: uint32(id), Adverts: p.tokens.adverts.encode(), IsDeclared: p.isDeclared,
-		Used: p.tokens.used.encode(), Arrivals: p.gate.arrivals.encode(), Market: p.market.Encode(),
+		Used: p.tokens.used.encode(now), Arrivals: p.gate.arrivals.encode(now),
 		ShareLimit: &message.ShareLimit{Weight: p.shareLimit.weight, TotalWeight: p.shareLimit.totalWeight, UntilMs: int64(p.shareLimit.until)},
-	}
-	for _, account := range p.tokens.accounts.list {
-		encoded.Accounts = append(encoded.Accounts, account.encode())
+		TakenAtMs:  int64(now), GrantingUntilMs: int64(grantingUntil), ReservedTokens: reserved.tokens.encode(), ReservedArrivals: reserved.arrivals.encode(),
 	}
 	for _, lease := range p.leases {
 		encoded.Leases = append(encoded.Leases, lease.encode())
@@ -22,27 +20,36 @@ func (p *popState) encode(id topology.PopID) *message.PopHandover {
 	return encoded
 }
 
-// restore replaces the state of p, which has admitted nobody. Window starts were on the predecessor's clock, so each
+// restore continues from encoded, and counts its reservation as spent. Window starts were on the sender's clock, so each
 // limit and count also applies to those within maxClockDifference.
-func (p *popState) restore(encoded *message.PopHandover) {
-	p.isRestored = true
-	p.tokens.adverts = decodeAdverts(encoded.Adverts)
-	p.tokens.used.restore(encoded.Used)
-	p.gate.arrivals.restore(encoded.Arrivals)
-	p.tokens.accounts = accountTable{}
-	for _, account := range encoded.Accounts {
-		p.tokens.accounts.add(decodeAccount(account))
+func (p *popState) restore(now clock.Millis, encoded *message.PopHandover) {
+	// Only a declared headroom can be held by both agents. Otherwise the sender's counts include those of p that matter.
+	merge := amount.max
+	if p.isHeld(now) {
+		merge = amount.add
 	}
-	p.leases = decodeLeases(encoded.Leases)
-	limit := encoded.ShareLimit
-	p.shareLimit = shareLimit{share{limit.GetWeight(), limit.GetTotalWeight()}, clock.Millis(limit.GetUntilMs()) + maxClockDifference}
-	p.market.Restore(encoded.Market)
+	takenAt, grantingUntil := clock.Millis(encoded.TakenAtMs), clock.Millis(encoded.GrantingUntilMs)
+	earliest, latest := takenAt-maxClockDifference, grantingUntil+landingDelay+maxClockDifference
+	p.tokens.used.restore(encoded.Used, merge)
+	p.tokens.used.add(earliest, latest+tokenLifetime, decodeAmount(encoded.ReservedTokens))
+	p.gate.arrivals.restore(encoded.Arrivals, merge)
+	p.gate.arrivals.add(earliest, latest, decodeAmount(encoded.ReservedArrivals))
+	p.tokens.adverts = decodeAdverts(encoded.Adverts)
+	p.tokens.adverts.doubtOffers(takenAt, grantingUntil)
+	p.leases.inherit(now, decodeLeases(encoded.Leases), grantingUntil)
+	if limit := encoded.ShareLimit; clock.Millis(limit.GetUntilMs()) > now {
+		inherited := share{limit.Weight, limit.TotalWeight}
+		p.shareLimit = shareLimit{p.shareLimit.limitShare(now, inherited), max(p.shareLimit.until, clock.Millis(limit.UntilMs)+maxClockDifference)}
+	}
+	if encoded.Market != nil {
+		p.market.Restore(encoded.Market)
+	}
 }
 
 func (l *edgeLease) encode() *message.HeadroomLease {
 	return &message.HeadroomLease{
 		Edge: string(l.edge), StartedAtMs: int64(l.startedAt), RenewedAtMs: int64(l.renewedAt),
-		ConflictAtMs: int64(l.conflictAt), HeldAtMs: int64(l.heldAt), Weight: l.weight,
+		ConflictAtMs: int64(l.conflictAt), HeldAtMs: int64(l.heldAt), Weight: l.weight, YieldedAtMs: int64(l.yieldedAt),
 	}
 }
 
@@ -50,7 +57,7 @@ func decodeLeases(encoded []*message.HeadroomLease) (decoded edgeLeases) {
 	for _, lease := range encoded {
 		decoded = append(decoded, edgeLease{
 			edge: topology.NodeID(lease.Edge), weight: lease.Weight, startedAt: clock.Millis(lease.StartedAtMs), renewedAt: clock.Millis(lease.RenewedAtMs),
-			conflictAt: clock.Millis(lease.ConflictAtMs), heldAt: clock.Millis(lease.HeldAtMs),
+			conflictAt: clock.Millis(lease.ConflictAtMs), heldAt: clock.Millis(lease.HeldAtMs), yieldedAt: clock.Millis(lease.YieldedAtMs),
 		})
 	}
 	return decoded
@@ -66,6 +73,7 @@ func (a *adverts) encode() *message.Adverts {
 	encoded := &message.Adverts{
 		HorizonMs: int64(a.horizon), BlockedUntilMs: int64(a.blockedUntil), TakeoverStartedAtMs: int64(a.takeoverStartedAt),
 		LastReportAtMs: int64(a.lastReportAt), LastValidForMs: int64(a.lastValidFor), EffectiveAtMs: int64(a.effectiveAt),
+		AddressedAtMs: int64(a.addressedAt), MinEffectiveAtMs: int64(a.minEffectiveAt),
 	}
 	for _, span := range a.spans {
 		encoded.Spans = append(encoded.Spans, &message.AdvertSpan{
@@ -85,6 +93,7 @@ func decodeAdverts(encoded *message.Adverts) adverts {
 		horizon: clock.Millis(encoded.HorizonMs), blockedUntil: clock.Millis(encoded.BlockedUntilMs) + maxClockDifference,
 		takeoverStartedAt: clock.Millis(encoded.TakeoverStartedAtMs), effectiveAt: clock.Millis(encoded.EffectiveAtMs),
 		lastReportAt: clock.Millis(encoded.LastReportAtMs), lastValidFor: clock.Millis(encoded.LastValidForMs),
+		addressedAt: clock.Millis(encoded.AddressedAtMs), minEffectiveAt: clock.Millis(encoded.MinEffectiveAtMs),
 	}
 	for _, span := range encoded.Spans {
 		decoded.spans = append(decoded.spans, advertSpan{
@@ -99,48 +108,34 @@ func decodeAdverts(encoded *message.Adverts) adverts {
 	return decoded
 }
 
-func (a *tokenAccount) encode() *message.TokenAccount {
-	encoded := &message.TokenAccount{
-		EdgeIncarnation: a.edgeIncarnation, IsLocal: a.isLocal, ReportedAtMs: int64(a.reportedAt),
-		Used: a.used.encode(), Undirected: a.undirected.encode(),
-	}
-	for _, grant := range a.grants {
-		encoded.Grants = append(encoded.Grants, &message.IssuedGrant{
-			RequestMs: int64(grant.requestAt), ValidUntilMs: int64(grant.validUntil), UsedLimit: grant.usedLimit.encode(),
-		})
-	}
-	return encoded
-}
-
-func decodeAccount(encoded *message.TokenAccount) *tokenAccount {
-	account := &tokenAccount{
-		edgeIncarnation: encoded.EdgeIncarnation, isLocal: encoded.IsLocal, reportedAt: clock.Millis(encoded.ReportedAtMs),
-		used: decodeAmount(encoded.Used), undirected: decodeAmount(encoded.Undirected),
-	}
-	for _, grant := range encoded.Grants {
-		account.grants = append(account.grants, issuedGrant{
-			requestAt: clock.Millis(grant.RequestMs), validUntil: clock.Millis(grant.ValidUntilMs), usedLimit: decodeAmount(grant.UsedLimit),
-		})
-	}
-	return account
-}
-
-func (w *windowCounts) encode() (encoded []*message.WindowCount) {
+// encode returns the totals of the windows that an arrival from now on can land in.
+func (w *windowCounts) encode(now clock.Millis) *message.WindowCounts {
+	firstIndex := (now - admissionWindow - 2*maxClockDifference) / bucketDuration
+	lastIndex := firstIndex - 1
 	for _, bucket := range w.buckets {
 		if bucket.total.count > 0 {
-			encoded = append(encoded, &message.WindowCount{BucketIndex: int64(bucket.index), Total: bucket.total.encode()})
+			lastIndex = max(lastIndex, bucket.index)
 		}
+	}
+	length := lastIndex - firstIndex + 1
+	encoded := &message.WindowCounts{FirstBucketIndex: int64(firstIndex), Counts: make([]int64, length), Kbps: make([]int64, length)}
+	for offset := range length {
+		total := w.findHighestTotal(firstIndex+offset, firstIndex+offset)
+		encoded.Counts[offset], encoded.Kbps[offset] = total.count, total.kbps
 	}
 	return encoded
 }
 
-func (w *windowCounts) restore(encoded []*message.WindowCount) {
-	const spread = maxClockDifference / bucketDuration
-	for _, next := range encoded {
-		for index := clock.Millis(next.BucketIndex) - spread; index <= clock.Millis(next.BucketIndex)+spread; index++ {
-			if total := w.openBucket(index); total != nil {
-				*total = total.max(decodeAmount(next.Total))
-			}
+func (w *windowCounts) restore(encoded *message.WindowCounts, merge func(own, inherited amount) amount) {
+	const spread = int(maxClockDifference / bucketDuration)
+	length := min(len(encoded.GetCounts()), len(encoded.GetKbps()))
+	for offset := -spread; offset < length+spread; offset++ {
+		var highest amount
+		for source := max(offset-spread, 0); source <= min(offset+spread, length-1); source++ {
+			highest = highest.max(amount{encoded.Counts[source], encoded.Kbps[source]})
+		}
+		if total := w.openBucket(clock.Millis(encoded.GetFirstBucketIndex()) + clock.Millis(offset)); total != nil {
+			*total = merge(*total, highest)
 		}
 	}
 }

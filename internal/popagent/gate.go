@@ -14,7 +14,9 @@ const gateMemory = 10 * clock.Second
 // gate counts the arrivals that a PoP really sees, which include players that changed path without a token.
 type gate struct {
 	arrivals windowCounts
-	sessions map[uint64]admittedSession
+	// allowance counts the admissions in arrivals.
+	allowance allowance
+	sessions  map[uint64]admittedSession
 	// refused sums the checks since the last cleanup that found no token.
 	refused amount
 }
@@ -63,13 +65,20 @@ func (p *popState) takeHeadroom(now, earliest clock.Millis, arrival amount, dire
 	if !p.gate.arrivals.countFree(advertised, held, earliest, latest).covers(arrival) {
 		return false
 	}
+	isAvailable := p.gate.allowance.getRemainder().covers(arrival)
 	if !directed {
-		if !p.tokens.used.countFree(advertised, held, now, latest).subtract(p.tokens.accounts.getSums(now).outstanding).covers(arrival) {
-			p.gate.refused = p.gate.refused.add(arrival)
-			return false
-		}
-		p.tokens.used.add(now, latest, arrival)
+		free := p.tokens.used.countFree(advertised, held, now, latest).min(p.tokens.allowance.getRemainder())
+		isAvailable = isAvailable && free.subtract(p.tokens.accounts.getSums(now).outstanding).covers(arrival)
 	}
+	if !isAvailable {
+		p.gate.refused, p.gate.allowance.isShort = p.gate.refused.add(arrival), true
+		return false
+	}
+	if !directed {
+		p.tokens.used.add(now, latest, arrival)
+		p.tokens.allowance.spent = p.tokens.allowance.spent.add(arrival)
+	}
+	p.gate.allowance.spent = p.gate.allowance.spent.add(arrival)
 	p.gate.arrivals.add(earliest, latest, arrival)
 	return true
 }

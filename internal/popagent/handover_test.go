@@ -11,9 +11,10 @@ import (
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/role"
 )
 
-// handoverFixture is the primary of a PoP, and the standby that stores its snapshots.
+// handoverFixture is the primary of a PoP, and the standby that holds its state while it restarts.
 type handoverFixture struct {
 	*fixture
 	peer       *Agent
@@ -25,6 +26,10 @@ func newHandoverFixture(t *testing.T) *handoverFixture {
 	f := &handoverFixture{fixture: newFixture(t)}
 	f.peer, f.peerOutbox = f.startAgent("agent-2")
 	f.agent, f.outbox = f.startAgent("agent-1")
+	f.afterTick = func() {
+		f.peer.Tick(f.now)
+		f.exchangeMessages()
+	}
 	return f
 }
 
@@ -38,48 +43,61 @@ func (f *handoverFixture) startAgent(self topology.NodeID) (*Agent, *roletest.Ou
 
 // exchangeMessages delivers messages between the two agents until none is left, and returns those that the peer got.
 func (f *handoverFixture) exchangeMessages() (delivered []proto.Message) {
-	for sent := roletest.Take[proto.Message](f.outbox); len(sent) > 0; sent = roletest.Take[proto.Message](f.outbox) {
+	for {
+		sent, replies := roletest.Take[proto.Message](f.outbox), roletest.Take[proto.Message](f.peerOutbox)
+		if len(sent)+len(replies) == 0 {
+			return delivered
+		}
 		for _, next := range sent {
 			f.peer.Receive(f.now, "agent-1", next.Payload)
 			delivered = append(delivered, next.Payload)
 		}
-		for _, reply := range roletest.Take[proto.Message](f.peerOutbox) {
+		for _, reply := range replies {
 			f.agent.Receive(f.now, "agent-2", reply.Payload)
 		}
 	}
-	return delivered
 }
 
-func (f *handoverFixture) stopAgent() (snapshots []proto.Message) {
-	f.agent.HandOver(f.now)
-	snapshots = f.exchangeMessages()
-	if !f.agent.HandOver(f.now) {
-		f.t.Fatal("the agent still waits after its snapshot was stored")
+func (f *handoverFixture) stopAgent() (mirrors []proto.Message) {
+	for range 2 {
+		f.now++
+		f.agent.HandOver(f.now)
+		mirrors = append(mirrors, f.exchangeMessages()...)
 	}
-	return snapshots
+	if !f.agent.HandOver(f.now) {
+		f.t.Fatal("the agent still waits after its release was stored")
+	}
+	return mirrors
+}
+
+// awaitRelease runs both agents for most of the present second. The next call of reportFor or offerFor continues from its end.
+func (f *handoverFixture) awaitRelease() {
+	startedAt := f.now - f.now%clock.Second
+	for f.now = startedAt + role.TickInterval; f.now < startedAt+clock.Second; f.now += role.TickInterval {
+		f.tick()
+	}
+	f.now = startedAt
 }
 
 func (f *handoverFixture) startSuccessor() {
 	f.agent, f.outbox = f.startAgent("agent-1")
-	f.agent.Tick(f.now)
-	f.exchangeMessages()
+	f.awaitRelease()
 }
 
 func TestSuccessorGrantsAtOnceWhatItsPredecessorLeft(t *testing.T) {
-	for _, reportsBeforeClaim := range []bool{false, true} {
+	for _, reportsBeforeRelease := range []bool{false, true} {
 		f := newHandoverFixture(t)
 		f.reportFor(20, 100)
 		heldCount := f.deliver(buildRequests(1, f.now, 0, 0, 10)).Grants[0].UsedLimit
 		f.stopAgent()
 		f.agent, f.outbox = f.startAgent("agent-1")
-		if reportsBeforeClaim {
+		if reportsBeforeRelease {
 			f.reportFor(1, 100)
 		}
-		f.agent.Tick(f.now)
-		f.exchangeMessages()
+		f.awaitRelease()
 		f.reportFor(1, 100)
 		if granted := f.requestAll(2); granted != 100-heldCount || !f.agent.pops[roletest.AlphaPop].tokens.adverts.isContinuous(f.now) {
-			t.Errorf("report before the claim: %t; %d tokens granted beside %d held, expected a total of 100", reportsBeforeClaim, granted, heldCount)
+			t.Errorf("report before the release: %t; %d tokens granted beside %d held, expected a total of 100", reportsBeforeRelease, granted, heldCount)
 		}
 	}
 }
@@ -93,10 +111,9 @@ func TestSuccessorUsesNoOfferThatItDidNotAcknowledge(t *testing.T) {
 	f.now += 2 * clock.Second
 	ack, err := f.agent.HandlePopReport(f.now, telemetry.PopReport{At: f.now, ValidFor: testLifetime, Headroom: 100})
 	if err != nil || ack.EffectiveAt != 0 {
-		t.Fatalf("the answer before the claim is %+v and error %v, expected no acknowledgement and no error", ack, err)
+		t.Fatalf("the answer before the release is %+v and error %v, expected no acknowledgement and no error", ack, err)
 	}
-	f.agent.Tick(f.now)
-	f.exchangeMessages()
+	f.awaitRelease()
 	if !f.agent.AdmitArrival(f.now, roletest.AlphaPop, 1, 365, false) {
 		t.Error("the successor refused an arrival within its predecessor's offer")
 	}
@@ -116,7 +133,7 @@ func TestStoppedAgentAdmitsNobodyAndTakesNoReport(t *testing.T) {
 	}
 }
 
-func TestSnapshotIsRestoredOnlyOnce(t *testing.T) {
+func TestReleaseIsInheritedOnlyOnce(t *testing.T) {
 	for name, disturb := range map[string]func(f *handoverFixture){
 		"same peer":      func(*handoverFixture) {},
 		"restarted peer": func(f *handoverFixture) { f.peer, f.peerOutbox = f.startAgent("agent-2") },
@@ -124,13 +141,13 @@ func TestSnapshotIsRestoredOnlyOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newHandoverFixture(t)
 			f.reportFor(20, 100)
-			snapshots := f.stopAgent()
+			mirrors := f.stopAgent()
 			f.startSuccessor()
 			if granted := f.requestAll(1); granted != 100 {
 				t.Fatalf("the first successor granted %d tokens, expected 100", granted)
 			}
 			disturb(f)
-			for _, duplicate := range snapshots {
+			for _, duplicate := range mirrors {
 				f.peer.Receive(f.now, "agent-1", duplicate)
 			}
 			f.startSuccessor()
@@ -165,25 +182,29 @@ func TestFinalRequestOfAnEdgeReturnsItsUnusedTokens(t *testing.T) {
 
 func TestAgentStopsWithoutItsPeer(t *testing.T) {
 	f := newHandoverFixture(t)
-	if f.agent.HandOver(f.now) || !f.agent.HandOver(f.now+snapshotTimeout) {
-		t.Error("expected the agent to wait for a receipt until snapshotTimeout")
+	f.reportFor(20, 100)
+	if f.agent.HandOver(f.now) || !f.agent.HandOver(f.now+releaseTimeout) {
+		t.Error("expected the agent to wait for a receipt until releaseTimeout")
 	}
 }
 
 func TestGreedyEdgesStayWithinEveryWindowAcrossHandovers(t *testing.T) {
 	requireGreedyEdgesWithinHeadroom(t, 0.4, func(random *rand.Rand) *fixture {
 		f := newHandoverFixture(t)
+		runPeer := f.afterTick
 		f.afterTick = func() {
+			runPeer()
 			if random.IntN(100) == 0 {
-				f.stopAgent()
-				f.startSuccessor()
+				f.agent.HandOver(f.now + 1)
+				f.exchangeMessages()
+				f.agent, f.outbox = f.startAgent("agent-1")
 			}
 		}
 		return f.fixture
 	})
 }
 
-// The first successor misses the snapshot. It gets the reports, but its answers are lost, so the PoP sends them again to
+// The first successor misses the release. It gets the reports, but its answers are lost, so the PoP sends them again to
 // a second successor, which restores it. Both keep running.
 func TestTwoSuccessorsWithTheSameBacklogStayWithinTheHeadroom(t *testing.T) {
 	for backlogSeconds := range 16 {
@@ -217,9 +238,9 @@ func TestSuccessorGrantsFromNoUnacknowledgedOffer(t *testing.T) {
 	f.now += 5 * clock.Second
 	f.agent, f.outbox = f.startAgent("agent-1")
 	if f.offerFor(1, 100, 0) != 0 {
-		t.Fatal("an offer was acknowledged before the snapshot arrived")
+		t.Fatal("an offer was acknowledged before the release arrived")
 	}
-	f.exchangeMessages()
+	f.awaitRelease()
 	if f.requestAll(1) == 0 {
 		t.Error("the successor granted nothing from its predecessor's offer")
 	}

@@ -1,7 +1,6 @@
 package popagent
 
 import (
-	"errors"
 	"testing"
 
 	"kiwara.example/steer/internal/config/settings"
@@ -42,7 +41,7 @@ func TestAgentWithOldSettingsKeepsToTheHeadroomThatAnEdgeDeclares(t *testing.T) 
 }
 
 func TestRetryOfAnOfferGetsTheSameAnswerAfterAHandoverOrNoTokensFollowIt(t *testing.T) {
-	for _, isRetryBeforeClaim := range []bool{false, true} {
+	for _, isRetryBeforeRelease := range []bool{false, true} {
 		f := newHandoverFixture(t)
 		f.offerFor(30, 2, 0)
 		answers := map[telemetry.PopReport]telemetry.AdvertAck{}
@@ -56,17 +55,17 @@ func TestRetryOfAnOfferGetsTheSameAnswerAfterAHandoverOrNoTokensFollowIt(t *test
 			f.now += clock.Second
 			offer := telemetry.PopReport{At: f.now, ValidFor: testLifetime, Headroom: 200}
 			answers[offer] = sendOffer(offer)
+			f.tick()
 		}
 		f.stopAgent()
 		f.agent, f.outbox = f.startAgent("agent-1")
-		if isRetryBeforeClaim {
+		if isRetryBeforeRelease {
 			for offer := range answers {
 				sendOffer(offer)
 			}
 		}
-		f.agent.Tick(f.now)
-		f.exchangeMessages()
-		if isRetryBeforeClaim {
+		f.awaitRelease()
+		if isRetryBeforeRelease {
 			if grantedCount := f.requestAll(1); grantedCount != 0 {
 				t.Errorf("%d tokens granted from offers that the PoP knows to be unacknowledged", grantedCount)
 			}
@@ -205,9 +204,7 @@ func TestAgentOnADiskWithoutItsPeerGrantsNothingBesideIt(t *testing.T) {
 	env.Settings.Version = 1
 	env.AreSettingsConfirmed = func() bool { return false }
 	f.agent = New(env)
-	var violation error
 	if f.isAdmittingBeside("agent-2", nil) {
-		violation = errors.New("the former primary admitted a viewer from a report for the new one")
+		t.Error("the former primary admitted a viewer from a report for the new one")
 	}
-	require.ExpectedFailure(t, "outdated-agent-without-ledger", violation)
 }

@@ -13,7 +13,8 @@ import (
 
 const (
 	// leaseDuration is how long after an edge's request the agent that it names may grant from the edge's share.
-	leaseDuration clock.Millis = 1500
+	// It outlasts an evacuation that begins as that edge or the other agent dies.
+	leaseDuration = 4 * clock.Second
 	// leaseTakeoverDelay is the age of a lease from which its previous holder's tokens have left every window.
 	leaseTakeoverDelay = leaseDuration + tokenLifetime + landingDelay + admissionWindow + maxClockDifference
 	// maxRenewalInterval is the time between two renewals within which no other process can have completed a takeover.
@@ -44,6 +45,8 @@ type edgeLease struct {
 	heldAt clock.Millis
 	// yieldedAt is the newest renewal to which the PoP's other agent has given precedence, with no token of its own left.
 	yieldedAt clock.Millis
+	// inheritedUntil is the last renewal from which the process that left this lease to this one may have granted, or 0.
+	inheritedUntil clock.Millis
 }
 
 // share is a fraction of a PoP's headroom.
@@ -120,7 +123,7 @@ func (a *Agent) renewShares(now clock.Millis, aggregator topology.NodeID, reques
 	for _, renewal := range request.Renewals {
 		pop := topology.PopID(renewal.Pop)
 		p := a.findPop(pop)
-		if p == nil || !p.isDeclared || a.shouldFailOver(now, pop) {
+		if p == nil || !p.isDeclared || a.hasLapsed(now, pop) || a.shouldFailOver(now, pop) {
 			continue
 		}
 		if renewal.LeaseHolder == a.env.Incarnation {
@@ -189,7 +192,7 @@ func (l edgeLeases) recordPeerLeases(others edgeLeases) {
 	hasSameWeights := l.hasSameWeights(others)
 	for _, other := range others {
 		l.recordPeerLease(other)
-		if lease := l.find(other.edge); hasSameWeights && other.conflictAt-other.heldAt >= leaseTakeoverDelay {
+		if lease := l.find(other.edge); hasSameWeights && (other.conflictAt-other.heldAt >= leaseTakeoverDelay || lease.countsTokensUpTo(other.heldAt)) {
 			lease.yieldedAt = max(lease.yieldedAt, other.conflictAt)
 		}
 	}
@@ -199,7 +202,7 @@ func (l edgeLeases) recordPeerLeases(others edgeLeases) {
 // same share counts from its renewal. That changes nothing if one edge process named both agents in turn.
 func (l edgeLeases) recordPeerLease(other edgeLease) {
 	lease := l.find(other.edge)
-	if lease == nil {
+	if lease == nil || other.isEstablished() && other.renewedAt <= lease.inheritedUntil {
 		return
 	}
 	hasLapsed := other.renewedAt-lease.renewedAt > maxRenewalInterval
@@ -208,6 +211,22 @@ func (l edgeLeases) recordPeerLease(other edgeLease) {
 		lease.conflictAt = max(lease.conflictAt, other.renewedAt)
 		lease.startedAt = max(lease.startedAt, lease.conflictAt)
 	}
+}
+
+// inherit takes each of others that needs no takeover. Their sender grants nothing after grantingUntil.
+func (l edgeLeases) inherit(now clock.Millis, others edgeLeases, grantingUntil clock.Millis) {
+	for _, other := range others {
+		if lease := l.find(other.edge); lease != nil && other.needsNoTakeover(now) {
+			*lease = other
+			lease.inheritedUntil = grantingUntil + maxClockDifference
+		}
+	}
+}
+
+// countsTokensUpTo reports whether the inherited state covers all that the other agent has granted up to heldAt. None of its
+// processes can have completed a takeover by then.
+func (l *edgeLease) countsTokensUpTo(heldAt clock.Millis) bool {
+	return l.inheritedUntil != 0 && heldAt-l.inheritedUntil < maxRenewalInterval-mirrorLifetime-maxClockDifference
 }
 
 func (l *edgeLease) isEstablished() bool { return l.renewedAt-l.startedAt >= leaseTakeoverDelay }

@@ -63,13 +63,13 @@ func (a *Agent) queueReading(now clock.Millis, p *popState, report telemetry.Pop
 	if len(a.pendingReadings) >= maxPendingReadingCount {
 		a.sendReadings(now)
 	}
-	p.meterReportedAt, p.meteredAt = report.At, report.MeteredAt
+	p.meterReportedAt, p.meteredAt, p.cumulativeBytes = report.At, report.MeteredAt, report.CumulativeBytes
 	declaredKbps := int64(a.env.Settings.Topology.Deployment.Pops[report.Pop].CapacityKbps)
 	p.peakCapacityKbps = max(p.peakCapacityKbps, declaredKbps, report.CapacityKbps, report.LoadKbps, p.lastReport.CapacityKbps)
 	t := a.env.Settings.Topology
 	reading := &message.MeterReading{
 		Pop: uint32(report.Pop), MeteredAtMs: int64(report.MeteredAt),
-		CumulativeBytes: report.CumulativeBytes, MeterEpoch: report.MeterEpoch, CapacityKbps: p.peakCapacityKbps,
+		CumulativeBytes: report.CumulativeBytes, CumulativeRequests: report.CumulativeRequests, MeterEpoch: report.MeterEpoch, CapacityKbps: p.peakCapacityKbps,
 	}
 	if t.Pops[report.Pop].IsDeclared {
 		p.repeated = p.repeated.addReading(now, t.Windows, reading)

@@ -8,6 +8,9 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// cutDelay is the least time from the acknowledgement of a lower offer to the first window that it covers.
+const cutDelay = tokenLifetime + landingDelay + clock.MaxSkew
+
 // getLossTolerance returns how long the grantor may go without a report of the lifetime validFor before it needs a new
 // takeover. No other process can grant from the reports of so short a time.
 func getLossTolerance(validFor clock.Millis) clock.Millis { return max(validFor, admissionWindow) }
@@ -58,11 +61,11 @@ func (a *adverts) selectEffectiveTime(now clock.Millis, report telemetry.PopRepo
 		latest = a.getExpiry()
 		previous := a.spans[len(a.spans)-1].limit
 		if previous.count > 0 && (!limit.covers(previous) || report.At+report.ValidFor < latest) {
-			earliest = now + tokenLifetime + landingDelay + clock.MaxSkew
+			earliest = now + cutDelay
 		}
 	}
 	delay := numeric.DivideRoundingUp(max(earliest-report.At, 0), clock.Second) * clock.Second
-	return max(min(report.At+delay, latest), a.effectiveAt)
+	return max(min(report.At+delay, latest), a.effectiveAt, a.minEffectiveAt)
 }
 
 // replaceLimit ends the newest span at effectiveAt, and applies limit from then until expiresAt. The windows that

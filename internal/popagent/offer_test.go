@@ -21,7 +21,7 @@ func (f *fixture) offerFor(seconds int, headroom, headroomKbps int64) (effective
 		f.sendPeerHeartbeat()
 		ack, err := f.agent.HandlePopReport(f.now, telemetry.PopReport{At: f.now, ValidFor: testLifetime, Headroom: headroom, HeadroomKbps: headroomKbps})
 		require.NoError(f.t, err)
-		f.agent.Tick(f.now)
+		f.tick()
 		effectiveAt = ack.EffectiveAt
 	}
 	return effectiveAt

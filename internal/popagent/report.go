@@ -2,6 +2,7 @@ package popagent
 
 import (
 	"fmt"
+	"slices"
 
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -28,21 +29,24 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) (t
 		return telemetry.AdvertAck{}, fmt.Errorf("PoP %q has capacity_kbps in the deployment file, so only the report's meter was taken",
 			a.env.Settings.Topology.Pops[report.Pop].Name)
 	}
-	if report.At > p.lastReport.At {
+	if a.hasLapsed(now, report.Pop) || a.shouldLeaveToHeir(now, report) {
+		return telemetry.AdvertAck{}, errInherited
+	}
+	isNew, isAddressed := report.At > p.lastReport.At, a.isAddressed(report.Pop, report.UseStandby)
+	if isNew {
 		report.Headroom = min(report.Headroom, maxHeadroom)
 		p.health.recordReport(now, p.lastReport, report)
 		p.lastReport = report
 		p.market.RecordReport(now, report)
 		a.recordAdvert(now, p, report)
-		// An offer that precedes the snapshot is not acknowledged, so it must not extend the predecessor's.
-		isOwnOffer := report.ValidFor != 0 && report.UseStandby == a.isStandby(report.Pop)
-		if a.mayClaim(now) && !isOwnOffer {
-			p.earlyReports = append(p.earlyReports, receivedReport{now, report})
-		}
 	}
-	ack := p.tokens.adverts.acknowledge(report)
-	if a.mayClaim(now) && !p.isRestored && report.ValidFor != 0 {
-		p.earlyOffersAt = append(p.earlyOffersAt, report.At)
+	var ack telemetry.AdvertAck
+	if isAddressed {
+		ack = p.tokens.adverts.acknowledge(report)
+	}
+	if isNew {
+		p.recentReports = slices.DeleteFunc(p.recentReports, func(earlier recentReport) bool { return report.At-earlier.At > maxBacklogAge })
+		p.recentReports = append(p.recentReports, recentReport{report, isAddressed && report.ValidFor != 0 && ack.EffectiveAt == 0})
 	}
 	if a.shouldFailOver(now, report.Pop) {
 		// The report stays recorded, so admission continues at once if the edges return before the PoP fails over.
@@ -73,10 +77,29 @@ func (a *Agent) checkReport(now clock.Millis, report telemetry.PopReport) error 
 }
 
 func (a *Agent) recordAdvert(now clock.Millis, p *popState, report telemetry.PopReport) {
+	peerID := a.findPeerID(report.Pop)
 	switch advertised := &p.tokens.adverts; {
+	case report.At <= advertised.lastReportAt:
 	case a.isAddressed(report.Pop, report.UseStandby):
+		isLate := now-advertised.addressedAt > maxBacklogAge
+		if isLate && advertised.lastReportAt > advertised.addressedAt || advertised.isBridging && advertised.isTakingOver(advertised.addressedAt) {
+			// Another process may have had the reports of the bridge.
+			*advertised = adverts{}
+		}
+		if report.ValidFor != 0 {
+			advertised.recordUnacknowledgedOffer(report)
+		}
 		advertised.record(now, report)
-	case report.At > advertised.lastReportAt:
+		advertised.addressedAt, advertised.isBridging, advertised.doubt = report.At, false, offerDoubt{}
+		if isLate && report.ValidFor == 0 && advertised.takeoverStartedAt != 0 && peerID != "" && !report.UseStandby {
+			advertised.blockedUntil = max(advertised.blockedUntil, now+bridgeDuration)
+		}
+	case advertised.isBridging && !report.UseStandby:
+		advertised.bridge(now, report)
+	default:
+		if peerID != "" && p.isHeld(now) {
+			a.releasePop(now, a.openPeer(peerID), report.Pop)
+		}
 		// The other agent may grant this headroom, so the next report for this agent starts a takeover.
 		*advertised = adverts{}
 	}

@@ -27,7 +27,8 @@ func (a *Agent) isStandby(pop topology.PopID) bool {
 func (a *Agent) isRoleConfirmed(pop topology.PopID) bool {
 	peerID := a.findPeerID(pop)
 	if peerID == "" {
-		return true
+		// An old disk may lack the other agent.
+		return a.env.AreSettingsConfirmed()
 	}
 	other := a.openPeer(peerID)
 	// A deployment file names no change of roles, and an old disk lacks the later ones.

@@ -80,7 +80,7 @@ func (p *popState) buildStatus(now clock.Millis, id topology.PopID, t *topology.
 	pop := &message.PopStatus{
 		Pop: uint32(id), ReportedAtMs: int64(p.getReportedAt()), ValidForMs: int64(max(p.lastReport.ValidFor, p.health.getOverdueAge())),
 		CapacityKbps: p.lastReport.CapacityKbps, LoadKbps: p.lastReport.LoadKbps, Headroom: p.lastReport.Headroom,
-		AdvertProblem: p.describeAdvertProblem(now),
+		AdvertProblem: p.describeAdvertProblem(now), MeteredAtMs: int64(p.meteredAt), CumulativeBytes: p.cumulativeBytes,
 	}
 	if p.isDeclared {
 		pop.CapacityKbps = int64(t.Deployment.Pops[id].CapacityKbps)
@@ -130,4 +130,14 @@ func (a *Agent) isWarmingUp(now clock.Millis, pop topology.PopID) bool {
 	p := a.pops[pop]
 	isPeerAddressed := !p.isDeclared && p.lastReport.At != 0 && p.lastReport.UseStandby != a.isStandby(pop)
 	return !isPeerAddressed && !p.wasHeadroomKnown && !p.isHeadroomKnown(now) && now-a.env.StartedAt < warmUpDuration+2*p.lastReport.ValidFor
+}
+
+// CountAvailableTokens returns how many tokens of pop the agent could give to one edge, if the others kept theirs.
+func (a *Agent) CountAvailableTokens(now clock.Millis, pop topology.PopID) int64 {
+	p := a.findActivePop(now, pop)
+	if p == nil || !a.mayGrant(now) {
+		return 0
+	}
+	free := p.tokens.used.countFree(&p.tokens.adverts, p.getShare(now), now-clock.MaxSkew, now+landingDelay)
+	return free.subtract(p.tokens.accounts.sums.outstanding).count
 }

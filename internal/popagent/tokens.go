@@ -16,8 +16,14 @@ const (
 	tokenLifetime clock.Millis = 1500
 	// landingDelay is the longest time, on the agent's clock, from an edge spending a token to the arrival.
 	landingDelay = player.ReplyTimeout + clock.MaxSkew
-	// standingPercent is the share of undemanded headroom that edges hold, so that first moves need no round trip.
-	standingPercent = 60
+	// confirmationTimeout is how long an edge may confirm no reply before it gets no more tokens, which would be lost too.
+	confirmationTimeout clock.Millis = 600
+	// standingPercent is the share of undemanded headroom that edges hold, so that steady joins need no round trip. A dead
+	// edge takes its part along for a whole window.
+	standingPercent = 10
+	// If that is under smallStockCount arrivals at the highest rung, an edge gets those, up to maxStandingPercent.
+	smallStockCount    = 2
+	maxStandingPercent = 60
 	// localWeight is the weight of an edge of the PoP's own region, relative to that of a neighbor's edge.
 	localWeight = 3
 )
@@ -31,6 +37,8 @@ type tokenPool struct {
 	// used also has the arrivals that came without a token.
 	used     windowCounts
 	accounts accountTable
+	// allowance counts the tokens in used.
+	allowance allowance
 	// gateDemand is what the sessions that wait at the PoP's gate need. Edges do not get it as standing tokens.
 	gateDemand amount
 	// highestKbps is the highest rung of any channel.
@@ -46,6 +54,8 @@ type tokenAccount struct {
 	used, undirected, demand amount
 	// evacuees is the part of demand that waits to leave a failed path.
 	evacuees amount
+	// confirmedAt is the newest request whose reply the edge has confirmed, which the agent learned at progressAt.
+	confirmedAt, progressAt clock.Millis
 	// grants are those that the edge may use after reportedAt, oldest first.
 	grants []issuedGrant
 	// summed is the account's part of accountTable.sums.
@@ -77,6 +87,10 @@ func (a *tokenAccount) countOutstanding() (outstanding amount) {
 	return outstanding
 }
 
+func (a *tokenAccount) isMissingReplies(now clock.Millis) bool {
+	return now-a.progressAt > confirmationTimeout
+}
+
 // getLastUse returns the latest time at which the edge can use a token that it holds.
 func (a *tokenAccount) getLastUse() clock.Millis {
 	lastUse := a.reportedAt
@@ -102,6 +116,7 @@ func (p *tokenPool) settle(now clock.Millis, batch *message.TokenRequests, reque
 	// Any use beyond the outstanding tokens was of another agent's.
 	if spent := used.subtract(account.used).min(account.countOutstanding()); spent.count > 0 {
 		p.used.add(account.reportedAt-clock.MaxSkew, min(sentAt, account.getLastUse())+landingDelay, spent)
+		p.allowance.spent = p.allowance.spent.add(spent)
 	}
 	if seen := undirected.subtract(account.undirected); seen.count > 0 {
 		p.used.add(sentAt, sentAt, seen)
@@ -112,6 +127,12 @@ func (p *tokenPool) settle(now clock.Millis, batch *message.TokenRequests, reque
 	account.undirected = undirected
 	account.demand = amount{request.DemandCount, request.DemandKbps}.max(amount{})
 	account.evacuees = amount{request.EvacueeCount, request.EvacueeKbps}.max(amount{})
+	if confirmedAt := clock.Millis(batch.AcceptedRequestMs); confirmedAt == 0 || confirmedAt > account.confirmedAt {
+		account.confirmedAt, account.progressAt = confirmedAt, now
+	}
+	if account.isMissingReplies(now) {
+		account.demand, account.evacuees = amount{}, amount{}
+	}
 	account.grants = slices.DeleteFunc(account.grants, func(grant issuedGrant) bool {
 		return grant.requestAt < clock.Millis(batch.AcceptedRequestMs) || grant.validUntil < sentAt
 	})
@@ -123,7 +144,7 @@ func (p *tokenPool) settle(now clock.Millis, batch *message.TokenRequests, reque
 func (p *tokenPool) grant(now clock.Millis, account *tokenAccount, held share) *message.TokenGrant {
 	reply := &message.TokenGrant{UsedLimit: account.used.count, UsedKbpsLimit: account.used.kbps, HasKbpsLimit: p.adverts.hasKbpsLimit()}
 	validUntil := min(now+tokenLifetime, p.adverts.horizon-landingDelay)
-	if validUntil <= now {
+	if validUntil <= now || account.isMissingReplies(now) {
 		return reply
 	}
 	free := p.used.countFree(&p.adverts, held, now-clock.MaxSkew, validUntil+landingDelay)
@@ -131,6 +152,12 @@ func (p *tokenPool) grant(now clock.Millis, account *tokenAccount, held share) *
 	available := free.subtract(others.outstanding)
 	granted := available.subtract(others.waitingEvacuees).min(p.computeShare(account, others, free))
 	granted = granted.max(available.min(account.evacuees))
+	allowed := p.allowance.getRemainder().subtract(others.outstanding)
+	if !reply.HasKbpsLimit {
+		allowed = amount{min(allowed.count, allowed.kbps/p.highestKbps), granted.kbps}
+	}
+	p.allowance.isShort = p.allowance.isShort || !allowed.covers(granted)
+	granted = granted.min(allowed)
 	if !reply.HasKbpsLimit {
 		// The edge ignores this bitrate. It counts if a later advert has a limit before the edge has accounted for it.
 		granted.kbps = granted.count * p.highestKbps
@@ -152,21 +179,22 @@ func (p *tokenPool) computeShare(account *tokenAccount, others accountSums, free
 	totalWeight := weight + others.weight
 	totalDemand := account.demand.add(p.gateDemand).add(others.demand)
 	// minimum is what one arrival needs. A smaller share would admit nobody.
-	divide := func(free, demand, totalDemand, minimum int64) int64 {
+	divide := func(free, demand, totalDemand, minimum, smallStock int64) int64 {
 		if totalDemand >= free {
 			proportional := math.Ceil(float64(free) * float64(demand) / float64(max(totalDemand, 1)))
 			return max(int64(proportional), min(demand, minimum))
 		}
-		standing := (free - totalDemand) * weight * standingPercent / (100 * totalWeight)
+		equalShare := (free - totalDemand) * weight / totalWeight
+		standing := equalShare * standingPercent / 100
 		if account.isLocal {
-			standing = max(standing, min(minimum, free-totalDemand))
+			standing = max(standing, min(smallStock, equalShare*maxStandingPercent/100), min(minimum, free-totalDemand))
 		}
 		return demand + standing
 	}
 	arrivalKbps := numeric.DivideRoundingUp(account.demand.kbps, max(account.demand.count, 1))
 	return amount{
-		count: divide(free.count, account.demand.count, totalDemand.count, 1),
-		kbps:  divide(free.kbps, account.demand.kbps, totalDemand.kbps, arrivalKbps),
+		count: divide(free.count, account.demand.count, totalDemand.count, 1, smallStockCount),
+		kbps:  divide(free.kbps, account.demand.kbps, totalDemand.kbps, arrivalKbps, smallStockCount*p.highestKbps),
 	}
 }
 

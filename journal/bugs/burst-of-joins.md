@@ -14,3 +14,5 @@ and two seeds of `field/provider-outage` refused 1.97 and 1.82% of the joins in 
 **Open.** Any edge may get the burst, and their tokens together must fit the headroom, so no division admits every burst. The edge would have to hold each request for a round trip to the pop-agent. That was not tried.
 
 **Test.** `TestQuietEdgeAdmitsABurstThatTheCapAndTheHeadroomAllow`, as `burst-of-joins`.
+
+Fixed later: an edge keeps its refused joiners in demand until their retry, and the session API holds a join for a round trip. See [the loss of a site](../site-in-outage.md).

@@ -22,3 +22,5 @@ So a rule that takes the change back also takes the trial's cap and overrides in
 
 **Tests.** Seed 5621 in `failedPlans`, `TestSettingsOfNodesWithDamagedIdentitiesSurviveARestore`, `TestClusterRunsOnStoredData/damaged_identities`, and its subtests `damaged_identities_at_the_first_start` and `later_settings_of_a_trial`.
 `TestEarlierSettingsFilesOfNodesWithDamagedIdentitiesSurviveARestore` is the expected failure `upgrade-without-identity`.
+
+**Later.** [Witnesses and generations](../generations.md) closed what was still open.

@@ -8,6 +8,6 @@
 
 **Cost.** Such a drain is slower while joiners use up the headroom. That was not measured.
 
-**Open:** [`failover-without-headroom`](failover-without-headroom.md).
+**The same at a failover:** [`failover-without-headroom`](failover-without-headroom.md).
 
 **Tests.** `TestDrainWithoutTelemetryWaitsForTokensThatCostAtMostOneRung`, `TestFailoverWithLittleHeadroomLowersAHeldCeilingByOneRung`.

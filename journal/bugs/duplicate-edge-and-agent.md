@@ -8,4 +8,4 @@ The fault simulation found 1.5 times the headroom.
 these grant the declared headroom. A second set of processes with the same names and copies of their disks, cut off too, receives the same messages, and so grants it again. A declared PoP sends nothing
 that could choose between them. Only a lease from the ledger could, and joins would then stop with the ledger. A PoP that reports is not affected.
 
-**Tests.** `TestDuplicatesOfAnEdgeAndItsAgentStayWithinADeclaredHeadroom`, as `duplicate-edge-and-agent`.
+**Tests.** `TestIsolatedDuplicatesOfAnEdgeAndItsAgentExceedAHeadroomOnlyByThatEdgesShare`, as `duplicate-edge-and-agent`. It also asserts [the bound of the excess](../declared-headroom.md#why-two-cases-remain).

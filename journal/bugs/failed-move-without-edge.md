@@ -16,3 +16,6 @@ make theirs when that PoP recovers. At a costlier one, the floor's reservation d
 **Cost.** One more member in a module's replies for 15 s after a move.
 
 **Tests.** `web/test/outages.test.js`, `TestMoveNamesThePreviousPathwayUnlessThatCostsMore`; `TestModulePlaysOnAfterAFailedMoveWhileNoEdgeAnswers` is an expected failure.
+
+**Third fix.** A move names a costlier previous pathway too. The player has downloaded nowhere else, so its cost does not rise, and the meters count what its floor does not pay for. A dead previous PoP remains, as a
+limit of the headroom promise in [the manual](../../docs/players.md#what-the-module-does).

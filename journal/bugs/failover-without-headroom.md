@@ -1,4 +1,4 @@
-# A failover takes what is left of a PoP's headroom (open)
+# A failover takes what is left of a PoP's headroom
 
 **Found by** an independent model-run test of the core, with [the same cut at a drain](drain-cuts-held-ceilings.md).
 
@@ -14,6 +14,7 @@
 
 The unlimited wait passes the test, and both give more bitrate. But most of the cuts remain, and the stalls double or worse, so neither was kept. We did not trace the remaining cuts.
 
-**Open.** If the viewers of a dead PoP need more than the others' `headroom_kbps`, they must exceed it, stall, or fall further.
+**Fix.** The promise comes before the stalls of this double fault, so a failover now waits as a drain does. The first attempt left another cut: the edge lowered a waiting session
+to the lowest rung on its dead PoP, and the move kept that. A session without fresh data now keeps its ceiling there. The table was not measured again.
 
-**Test.** `TestFailoverWithLittleHeadroomLowersAHeldCeilingByOneRung`, as `failover-without-headroom`.
+**Test.** `TestFailoverWithLittleHeadroomLowersAHeldCeilingByOneRung`.

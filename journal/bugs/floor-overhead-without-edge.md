@@ -1,4 +1,4 @@
-# With no edge, the lowest rung can arrive below real time (open)
+# With no edge, the lowest rung can arrive below real time
 
 An independent model-run test of the connectors found it. With 1 s segments, a playlist of 1.6 kB and a constant 400 kbit/s under `peak_ratio: 1`, a player got
 0.945 s of media per second. a8c4d8d gave 1.000, but nothing paid for its manifests.
@@ -17,3 +17,10 @@ that expect 365. It was dropped, because it pays for no longer playlist or short
 **Cost.** Compression of the shorter playlists was not timed.
 
 **Tests.** `TestFloorWithSpareRatePlaysInRealTimeWithoutAnEdge`; `TestFloorWithoutSpareRatePlaysInRealTimeWithoutAnEdge` is an expected failure.
+
+## Fixed as overhead
+
+The budget now meters what no grant bounds. So if no edge answers, a gate grants the measured rate itself, within its stream map's limit, and a module charges no manifests. An edge with neither credit nor the ledger grants it unpaid.
+`TestFloorPlaysInRealTimeWithoutAnEdge` passes with no spare rate. Only an exhausted cap still refuses, which is all that remains of `undeclared-module-reloads`.
+
+Leaving all manifests to the meters would delete the mechanism. It was rejected on paper: a surge on a DVR stream would be admitted before any meter showed its reloads, which once [billed 213%](unpaid-manifests.md).

@@ -1,4 +1,4 @@
-# Passive joiners get no premium PoP when all standard ones are dead (open)
+# Passive joiners get no premium PoP when all standard ones are dead (a limit of the freshness promise)
 
 **Found by** a simulation of a reported lead. 600 passive viewers lost their only standard provider. From 30 s later, every join was refused. If the dead PoPs repeated their last report, all
 301 joiners were sent to them. With standard players in the audience, joiners got the premium PoPs.
@@ -22,4 +22,4 @@ In the second row, the edge gets the same messages as from healthy PoPs without 
 
 **What works.** After a drain of the dead PoPs, every joiner got a premium PoP within 5 s, in both rows and with no violation.
 
-**Test.** `TestPassiveJoinersGetAPremiumPopIfAllStandardOnesAreDead`, as `no-premium-without-telemetry`.
+**Test.** `TestPassiveJoinersGetAPremiumPopOnlyAfterTheDrainOfTheDeadStandardOnes`.

@@ -1,4 +1,4 @@
-# A simulated module rises across two edges (open)
+# A simulated module rises across two edges
 
 **Found by** `steer fuzz`, seed 17578, as a raise without the ledger.
 
@@ -19,4 +19,7 @@ A trace of seed 42306 shows the same cause for both of its raises: a cut that on
 
 Seeds 8909, 9918, 22766 and 5470 failed at d626feb2 and now pass, with no fix aimed at them.
 
-**Test.** `TestPollsAtRandomEdgesRaiseNoCeilingWithoutTheLedger`, as `raise-across-edges`.
+**Fix, in the simulator.** The balancer chose an edge when a report arrived, so one socket reached two edges. It now chooses when the player sends. A module that gets another edge closes its socket first, as a
+real one must, and so loses the directives that were still on their way. A socket may still change its edge at every report, and no oracle has changed.
+
+**Test.** `TestPollsAtRandomEdgesRaiseNoCeilingWithoutTheLedger`. Its seeds 42306 and 919 fail again if the module takes the directives of a closed socket.

@@ -19,3 +19,5 @@ although every edge had settings that named the other two.
 
 **Tests.** `TestOutdatedLedgerWithAnOutdatedFileWaitsForAddedLedgers` was the expected failure. `TestOutdatedLedgerLearnsOfAddedLedgersFromAnyOneNode`, `TestOldDiskOfAFormerSoleVoterDoesNotContinueItsLog`,
 `TestRestartedLedgersWaitOnlyBrieflyForOtherRoles`. `TestOutdatedLedgerWaitsForAddedLedgersThoughNoOtherNodeRuns` is the expected failure now.
+
+**Later.** [Witnesses and generations](../generations.md) closed what was still open.

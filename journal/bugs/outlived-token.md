@@ -26,3 +26,5 @@ verifies the token too. It cannot accept the grant in its place: a gate that has
 and whoever is given a copy. Ending that is the purpose of a retirement. A routine rotation can wait until the viewers have left.
 
 **Tests.** `TestViewerWhoHasOutlivedItsTokenChangesItsGate`, `TestPeerOfALostEdgeAcceptsOnlyTheExpiredTokensThatStillPlayed`, `TestPeerKnowsOfASessionBeyondItsTokenWhileItPlays`, `TestOnlyAStartingEdgeMayLackARenewal`.
+
+Both open cases are now limits in [the manual](../../docs/integration.md#tokens), and their test asserts them.

@@ -1,4 +1,4 @@
-# Removed ledgers continued an outdated log (partly open)
+# Removed ledgers continued an outdated log
 
 **Found by** an independent model-run test of [the query for added ledgers](outdated-file-hides-added-ledgers.md). The log forked before that fix too.
 
@@ -22,3 +22,5 @@ Two narrower forms were considered and not built. The transport's refusal of a n
 A starting ledger could ask the edges' node API, as [`steer restore` does](restore-under-removed-names.md), but edges that missed the return of its name would keep a needed voter from starting. Neither helps while no other node answers.
 
 **Tests.** `TestRemovedLedgersDoNotContinueTheLogOfAnOutdatedOne`. `TestRemovedLedgersDoNotContinueALogWithoutACurrentVoter` is the expected failure `removed-ledgers-continue-old-log`.
+
+**Later.** [Witnesses and generations](../generations.md) closed what was still open.

@@ -1,4 +1,4 @@
-# One dead and one restarted replica stop a group of three (open)
+# One dead and one restarted replica stop a group of three
 
 **Found by** a model's comparison of the manual with the promise about the loss of a minority. A group of five also stops if one member is dead and the other four restart.
 
@@ -15,4 +15,4 @@ was not built, and would not help after a kill or a stop of the whole group.
 
 **Today.** No acknowledged entry is lost. Five replicas, the default of `steer init`, avoid the first case. An empty node under the dead one's name ends both.
 
-**Test.** `TestGroupCommitsWithADeadMinorityAfterRestartsOnIntactDisks` is the expected failure. `TestGroupWithAnEntryWaitsForItsReplacedVoter` runs the second schedule, with an empty disk.
+**Test.** `TestRestartedReplicasWaitForADeadOneThoughTheirDisksAreIntact` asserts the limit. `TestGroupWithAnEntryWaitsForItsReplacedVoter` runs the second schedule, with an empty disk.

@@ -18,3 +18,5 @@ Nothing is lost: the nodes keep their settings, and the restore can be repeated 
 Admitting a removed name whose certificate is newer than its removal was considered, and not built: a `steer init --renew` or a rotation with an outdated file would then undo the revocation.
 
 **Tests.** `RestoreUnderRemovedNamesIsRefused` in `TestProceduresOnRealCluster`. `TestRestoreResumesThoughItsLeaderHasARemovedName`. `TestRestoreResumesThoughAllItsLedgersHaveRemovedNames` runs the restore, and replaces the expected failure that only read the list of removed names.
+
+**Later.** [Witnesses and generations](../generations.md) closed what was still open.

@@ -10,3 +10,5 @@ and a viewer's second tab loses its ceiling (`TestSecondTabKeepsTheHeldCeilingOf
 **Open.** An edge cannot stop a player that has its media URLs, so it must reserve that player's floor. A list of revoked tokens at every gate was not tried.
 
 **Test.** `TestSharedTokenHasOneFloorReservation`, as `shared-token`.
+
+This is now a limit in [the manual](../../docs/integration.md#tokens), and its test asserts it. Revocation is a feature that nothing promises.

@@ -16,3 +16,5 @@
 **Why it is not in the product.** It changes the course of every run with a shortage. The whole-cluster tests of headroom and joins pass, but most others, and most pinned seeds, were not run with it. Unlike [the first attempt](burst-of-joins.md), its demand falls again during a lasting shortage.
 
 **Test.** `TestSimultaneousRetriesOfJoinersAreAdmitted`, as [`burst-of-joins`](burst-of-joins.md).
+
+Fixed later, for joiners only, so that no evacuee's tokens are held for 4 s. See [the loss of a site](../site-in-outage.md).

@@ -10,3 +10,5 @@ A model-run test of the connectors mapped `CA-BC` to a region. Its MMDB file had
 **Open, but no longer silent.** If a file has names and no codes in its first 10,000 networks, the edge reports the first key that is a code, in `files_not_loaded`. The file stays in use.
 
 **Tests.** `TestSubdivisionCodeMatchesAFileThatHasOnlyNames`.
+
+This is now a limit in [the manual](../../docs/integration.md#cohorts): the file lacks the information, and the status names the key.

@@ -20,3 +20,9 @@ That test also found a regression: a leader that reached only its followers refu
 **Still open** as part of `removed-ledgers-continue-old-log`: the old group recovers, answers queries and confirms changes of `nodes`, for the reason given there.
 
 **Tests.** `TestLeaderThatReachesOnlyItsFollowersAcceptsChanges`, `TestLedgersWithoutAStatusOfAnotherRoleChangeOnlyTheNodes`.
+
+**Later.** [Witnesses and generations](../generations.md) closed the start on old disks.
+
+**Queries.** Old ledgers that never stopped still showed their cap, overrides and spend as current. The same silence now makes them refuse those queries, show the figures as unknown in the status, and omit them from the metrics,
+where `max` over all ledgers would have picked the old cap. A refusal from the nodes was rejected as the evidence: a partition hides it, and nodes accept a ledger of the same name. `steer settings show VERSION` stays as the base of a change of `nodes`,
+and a halted ledger answers too, because a restore reads it before the other nodes start. Test: `TestSupersededLedgersAnswerNoQueryAsCurrent`.

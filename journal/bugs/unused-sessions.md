@@ -9,3 +9,5 @@ the edge and the pop-agent get the same messages about both. If they give the se
 The same holds for the first grant's money. A move that a player has refused likewise needs a token at each retry, because the player may follow any of those replies.
 
 **Tests.** `TestSessionThatNeverPlaysTakesNoHeadroom`, as `unused-sessions`. `TestSessionsThatNeverPlayCostTheOthersLittle` bounds the cost.
+
+This is now a limit in [the manual](../../docs/integration.md#tokens), and its test asserts it.

@@ -5,6 +5,7 @@ package promises
 import (
 	"context"
 	"fmt"
+	"slices"
 )
 
 // commitment is what the players could still spend from TimeMs on if no edge ever answered again.
@@ -40,12 +41,13 @@ func (w *world) sampleCommitments(ctx context.Context) {
 }
 
 // computePermittedDollars returns the part of p in commitment.Dollars. A player without the module can take any
-// listed pathway.
+// listed pathway, except that the gate of a premium one serves nothing until an edge has paid for it.
 func (w *world) computePermittedDollars(p *fieldPlayer, nowMs int64) (dollars [2]float64) {
 	windowEndMs := (nowMs/w.record.WindowMs + 1) * w.record.WindowMs
 	usablePops := []int{p.path}
 	if p.kind != modulePlayer {
-		usablePops = append(usablePops, p.pathways...)
+		isHeld := func(pop int) bool { return isPremium(pop) && w.record.isGated(pop) }
+		usablePops = append(usablePops, slices.DeleteFunc(slices.Clone(p.pathways), isHeld)...)
 	}
 	for _, pop := range usablePops {
 		currentBits := w.computePermittedBits(p, pop, nowMs, windowEndMs)

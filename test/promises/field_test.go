@@ -16,8 +16,6 @@ import (
 
 const (
 	minRestoreSpendRatio = 0.85
-	// Under lowestRestoreSpendRatio, more money is unspent than the known issue explains. checkAccounts detects forgotten spend.
-	lowestRestoreSpendRatio = 0.55
 	// minHalfTimeSpendRatio leaves room for a pause that pacing cannot foresee.
 	minHalfTimeSpendRatio = 0.85
 	// Under lowestHalfTimeSpendRatio, more money is unspent than the known issue half_time_unspent_money explains.
@@ -63,10 +61,7 @@ func TestRestoreAndRollingRestartNearTheCap(t *testing.T) {
 	profile := &fieldProfile{PlayerKinds: allPlayerKinds, GatedProviders: allProviders}
 	r := recordRun(t, workload{windowMs: longWindowMs, paidKbps: pacedCapKbps, field: profile, run: runRestoreAndRestarts})
 	runChecks(t, r, slices.Concat(fieldChecks, []string{"gates", "restore"})...)
-	t.Run("TargetSpend", func(t *testing.T) {
-		checkBillIsNearCap(t, r, lowestRestoreSpendRatio)
-		require.ExpectedFailure(t, "restore_unspent_money", findUnderspend(t, r, minRestoreSpendRatio))
-	})
+	t.Run("TargetSpend", func(t *testing.T) { checkBillIsNearCap(t, r, minRestoreSpendRatio) })
 }
 
 func runRestoreAndRestarts(ctx context.Context, r *run) {

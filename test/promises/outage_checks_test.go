@@ -90,8 +90,7 @@ func checkAccounts(r *record) (v verdict) {
 	return v
 }
 
-// checkCommitted requires that the committed spend of each status is within the cap, unless that is pending. Random faults can
-// show the known issue status_overstates_commitment.
+// checkCommitted requires that the committed spend of each status is within the cap, unless that is pending.
 func checkCommitted(r *record) (v verdict) {
 	const (
 		// firstCutMs is the time for which the first write, which sets the highest cap of the run, may be pending.

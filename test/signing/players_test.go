@@ -149,8 +149,6 @@ func (e *event) startPlayers(handlePlayback http.HandlerFunc, specifications []b
 	for _, specification := range specifications {
 		player, err := chromium.StartPlayer(site.URL, specification)
 		require.NoError(e.t, err)
-		// On a machine with only loopback, Chromium reports that it is offline, and hls.js then never retries a failed segment.
-		require.NoError(e.t, player.RunScript("Object.defineProperty(navigator, 'onLine', {value: true})"))
 		e.players = append(e.players, player)
 	}
 	e.t.Cleanup(func() { require.NoError(e.t, browser.SaveFetches(e.t.ArtifactDir(), e.players)) })

@@ -71,7 +71,8 @@ type sharedEvent struct {
 	stopStandby func()
 }
 
-func startSharedEvent(t *testing.T) *sharedEvent {
+// startSharedEvent applies edits to the deployment before anything reads it.
+func startSharedEvent(t *testing.T, edits ...func(*config.Deployment)) *sharedEvent {
 	root := t.TempDir()
 	origin := httptest.NewServer(http.FileServer(http.Dir(root)))
 	t.Cleanup(origin.Close)
@@ -84,6 +85,9 @@ func startSharedEvent(t *testing.T) *sharedEvent {
 	e.startProcess("ffmpeg", arguments...)
 	e.cdns = []*cdn{e.newCDN("alpha"), e.newCDN("bravo")}
 	e.setDeployment(fmt.Sprintf(sharedDeployment, origin.URL, e.cdns[0].getPort(), e.cdns[1].getPort()))
+	for _, edit := range edits {
+		edit(e.deployment)
+	}
 	e.cluster = launchertest.StartCluster(t, e.cluster.Options, e.deployment)
 	e.runCommand("init")
 	for _, node := range e.deployment.Nodes {

@@ -148,7 +148,7 @@ func (c *cdn) writeNginxConfiguration() {
 	if strings.Contains(output, "js_import") {
 		c.writeFile(c.provider+".js", c.runCommand("cdn-config %s nginx-script", c.provider))
 	}
-	c.writeHTTPBlock(strings.NewReplacer("listen ", "listen 127.0.0.1:", "/var/cache/nginx", c.directory).Replace(output))
+	c.writeHTTPBlock(strings.NewReplacer("listen ", "listen 127.0.0.1:", "/var/cache/nginx-", c.directory+"/").Replace(output))
 }
 
 func (c *cdn) writeHTTPBlock(content string) {

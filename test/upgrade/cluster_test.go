@@ -102,7 +102,7 @@ func TestClusterRunsOnStoredData(t *testing.T) {
 		t.Run("data directories/"+filepath.Base(fixture), func(t *testing.T) { checkDataDirectories(copyFixture(t, binary, fixture)) })
 	}
 	for _, fixture := range []string{version1, version2, version3} {
-		t.Run("backups/"+filepath.Base(fixture), func(t *testing.T) { checkBackups(copyFixture(t, binary, fixture), fixture) })
+		t.Run("backups/"+filepath.Base(fixture), func(t *testing.T) { checkBackups(copyFixture(t, binary, fixture)) })
 	}
 	t.Run("past windows", func(t *testing.T) { checkPastWindows(copyFixture(t, binary, version3Windows)) })
 	t.Run("past windows of a backup", func(t *testing.T) { checkPastWindowsOfABackup(copyFixture(t, binary, version3Windows)) })
@@ -123,7 +123,7 @@ func checkRestoreWithDamagedIdentities(c upgradedCluster) {
 	for _, node := range c.deployment.Nodes {
 		require.NoError(c, os.WriteFile(filepath.Join(c.GetDataDirectory(node.Name), datadir.IdentityFile), []byte("damaged"), 0o644))
 	}
-	checkBackups(c, version2)
+	checkBackups(c)
 }
 
 // checkLaterSettingsOfATrial starts an edge on a trial's directory that has no identity, and a later change than the ledger.
@@ -210,11 +210,11 @@ func (c upgradedCluster) restoreBackups() {
 	}
 }
 
-func checkBackups(c upgradedCluster, fixture string) {
+func checkBackups(c upgradedCluster) {
 	c.restoreBackups()
 	c.startNodes()
-	// The backup has a cap of $250. The other nodes have a later one, but a directory of version 1 may be foreign.
-	expectedCap := map[string]string{version1: "cap_dollars: 250", version2: "cap_dollars: 300", version3: "cap_dollars: 300"}[fixture]
+	// The backup has a cap of $250. The other nodes have a later one.
+	const expectedCap = "cap_dollars: 300"
 	c.waitForStoredSettings(func(stored *message.Settings) bool {
 		return stored.PreviousVersion != 0 && bytes.Contains(stored.DeploymentYaml, []byte(expectedCap))
 	})

@@ -43,6 +43,11 @@ ablations)
   "${run[@]}" "${swept[@]}" "${variants[@]/#/--variants=}"
   "${run[@]}" "${swept[@]}" --variants mpc --worlds no-gates,no-adverts
   ;;
+heldout)
+  compared=(--viewers 5000 --variants mpc,reactive,static --worlds two-gates,televisions)
+  "${run[@]}" scenarios/field/heldout/*.yaml "${compared[@]}"
+  "${run[@]}" --generated 401 --generated-count 30 --regions 3 --isps 8 "${compared[@]}"
+  ;;
 unseen)
   "${run[@]}" scenarios/field/unseen/*.yaml --viewers 25000
   ;;
@@ -50,7 +55,7 @@ ideal)
   "${run[@]}" scenarios/{steady,herd,silent-brownout,provider-outage,kickoff,peering}.yaml --variants mpc
   ;;
 *)
-  echo "NAME is $2, expected incidents, old, sweeps, hour, ablations, unseen or ideal" >&2
+  echo "NAME is $2, expected incidents, old, sweeps, hour, ablations, heldout, unseen or ideal" >&2
   exit 2
   ;;
 esac

@@ -1,4 +1,4 @@
-// Testbed plays testbed.yaml with sixty real players, which fetch real bytes from nginx PoPs over links that the kernel
+// Testbed plays a scenario with real players, which fetch real bytes from nginx PoPs over links that the kernel
 // shapes. It does so with and without steer, and prints the results beside the simulator's. Run it in the repository's
 // root directory; docs/players.md lists what it needs.
 package main
@@ -22,9 +22,8 @@ import (
 )
 
 const (
-	scenarioPath = "tools/testbed/testbed.yaml"
-	reportName   = "report.json"
-	// seedCount is the number of simulations that are averaged, since sixty viewers vary much from seed to seed.
+	reportName = "report.json"
+	// seedCount is the number of simulations that are averaged, since so few viewers vary much from seed to seed.
 	seedCount = 20
 )
 
@@ -37,14 +36,16 @@ type result struct {
 }
 
 type compareCommand struct {
-	Out  string `required:"" type:"path" placeholder:"DIR" help:"A new directory for the logs and reports."`
-	Runs int    `default:"3" help:"The number of runs with steer, and without. Each takes about 4 minutes."`
+	Out      string `required:"" type:"path" placeholder:"DIR" help:"A new directory for the logs and reports."`
+	Scenario string `default:"tools/testbed/testbed.yaml" type:"existingfile" help:"The scenario to play."`
+	Runs     int    `default:"3" help:"The number of runs with steer, and without."`
 }
 
 type playCommand struct {
-	Binary string `arg:""`
-	Policy string `arg:"" enum:"mpc,static"`
-	Out    string `required:""`
+	Binary   string `arg:""`
+	Scenario string `arg:""`
+	Policy   string `arg:"" enum:"mpc,static"`
+	Out      string `required:""`
 }
 
 func main() {
@@ -76,7 +77,7 @@ func (c *compareCommand) Run() error {
 	for _, policy := range policies {
 		var mean result
 		for seed := 1; seed <= seedCount; seed++ {
-			r, err := c.runProgram(fmt.Sprintf("simulator-%s-%d", policy, seed), binary, "sim", scenarioPath, "--policy", policy, "--seed", strconv.Itoa(seed))
+			r, err := c.runProgram(fmt.Sprintf("simulator-%s-%d", policy, seed), binary, "sim", c.Scenario, "--policy", policy, "--seed", strconv.Itoa(seed))
 			if err != nil {
 				return err
 			}
@@ -87,7 +88,7 @@ func (c *compareCommand) Run() error {
 	}
 	for run := 1; run <= c.Runs; run++ {
 		for _, policy := range policies {
-			r, err := c.runProgram(fmt.Sprintf("testbed-%s-%d", policy, run), "unshare", "--map-root-user", "--net", self, "play", binary, policy)
+			r, err := c.runProgram(fmt.Sprintf("testbed-%s-%d", policy, run), "unshare", "--map-root-user", "--net", self, "play", binary, c.Scenario, policy)
 			if err != nil {
 				return err
 			}
@@ -116,7 +117,7 @@ func printResult(world, policy string, r result) {
 
 // Run plays the scenario once, in the current network namespace.
 func (c *playCommand) Run(ctx context.Context) error {
-	s, err := scenario.Load(scenarioPath)
+	s, err := scenario.Load(c.Scenario)
 	if err != nil {
 		return err
 	}

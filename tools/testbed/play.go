@@ -46,7 +46,7 @@ func playScenario(ctx context.Context, s *scenario.Scenario, binary, directory s
 		return nil, err
 	}
 	defer log.Close()
-	t := &testbed{scenario: s, specifications: listPlayers(s), options: demo.Options{
+	t := &testbed{scenario: s, specifications: listPlayers(s, isSteered), options: demo.Options{
 		Binary: binary, Directory: directory, Regions: []string{region}, IsUnsteered: !isSteered,
 		CapacityKbps: int64(s.Topology.Providers[0].CapacityRatio * float64(s.Audience.PeakViewers*s.Topology.ReferenceKbps)),
 		Stream:       demo.Stream{Picture: demo.Picture{Height: 96, FramesPerSecond: 10}, LadderKbps: s.LadderKbps, IsVariableBitrate: true},
@@ -89,8 +89,9 @@ func playScenario(ctx context.Context, s *scenario.Scenario, binary, directory s
 	return t.measure(ctx, start)
 }
 
-// listPlayers returns the scenario's shares of players with and without the module, of each kind in turn.
-func listPlayers(s *scenario.Scenario) (specifications []browser.Specification) {
+// listPlayers returns the scenario's shares of players with and without the module, of each kind in turn. Without steer,
+// all have web/failover.js in place of the module.
+func listPlayers(s *scenario.Scenario, isSteered bool) (specifications []browser.Specification) {
 	moduleCount := int(math.Round(s.Conditions.PlayerShares.Module * float64(s.Audience.PeakViewers)))
 	stockKinds := append(slices.Clone(browser.ModuleKinds), "video.js")
 	for index := range s.Audience.PeakViewers {
@@ -99,7 +100,7 @@ func listPlayers(s *scenario.Scenario) (specifications []browser.Specification) 
 			kinds = stockKinds
 		}
 		specifications = append(specifications, browser.Specification{
-			Kind: kinds[index%len(kinds)], Region: region, WithoutModule: index >= moduleCount, Restarts: true,
+			Kind: kinds[index%len(kinds)], Region: region, WithoutModule: index >= moduleCount || !isSteered, Restarts: true,
 		})
 	}
 	return specifications

@@ -17,14 +17,15 @@ topology:
 audience:
   peak_viewers: 60
   mean_session: 24h
+player:
+  progress_timeout: 2s
 budget:
   cap_ratio: 10
 conditions:
   preset: field
   audio_kbps: 32
   player_shares: {module: 0.6, standard: 0.4, passive: 0}
-  # The five video.js players never leave a hung PoP by themselves.
-  no_failover_share: 0.21
+  no_failover_share: 0
   integrations: [managed]
   # One machine has no distance, last mile or other tenants, and a shaped link loses no goodput under overload.
   switch_delay: 0s

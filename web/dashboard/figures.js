@@ -24,7 +24,10 @@ const SPEND = /** @type {const} */ ({id: 'spend', title: 'Spend in the window', 
 const renderValue = (text, className = '') => createElement('p', {class: `value ${className}`}, text);
 
 /** @param {Cluster} cluster @param {Sample[]} samples */
-function renderSpend({budget, time}, samples) {
+function renderSpend({budget, time, may_be_superseded: mayBeSuperseded}, samples) {
+  if (mayBeSuperseded) {
+    return renderPanel('spend', 'Spend in this window', renderValue('unknown', 'warning'), renderNote(describeAge(budget.coverage, time)));
+  }
   const period = {startMs: Date.parse(budget.window_start), endMs: Date.parse(budget.window_end), incidents: []};
   const scale = 1.08 * Math.max(budget.cap_dollars, budget.forecast_dollars ?? 0);
   /** @param {string} className @param {number} dollars */

@@ -34,3 +34,6 @@ export function formatDuration(milliseconds) {
   const seconds = Math.max(0, Math.round(milliseconds / 1000));
   return seconds < 120 ? `${seconds} s` : seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
 }
+
+/** @param {{mode: string, canary_share: number}} steering */
+export const formatMode = ({mode, canary_share: share}) => mode === 'canary' ? `canary ${formatPercent(share, 1)}` : mode;

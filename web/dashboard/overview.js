@@ -1,16 +1,16 @@
 import {renderChannels} from './channels.js';
+import {renderComparisons} from './comparison.js';
 import {describeAudience, formatViewerCount, isCurrent} from './coverage.js';
 import {createElement, renderNote, renderPanel, renderTable} from './dom.js';
 import {renderLiveFigures, renderPastFigures} from './figures.js';
 import {renderFindings, renderIncidents} from './findings.js';
-import {formatBitrate, formatDate, formatDollars, formatDuration, formatNumber, formatPercent, formatTime} from './format.js';
+import {formatBitrate, formatDollars, formatDuration, formatMode, formatNumber, formatPercent} from './format.js';
 import {renderPops} from './pops.js';
 import {renderLink} from './route.js';
 
-/** @import {Cluster, ClusterNode, Coverage, Group, Incident, Moment, Outcome, Period, Sample, Shard} from './types.js' */
+/** @import {Cluster, ClusterNode, Coverage, Group, Incident, Moment, Period, Sample, Shard} from './types.js' */
 
 const ROLES = ['ledger', 'controller', 'edge', 'aggregator', 'pop-agent'];
-const MAX_COMPARISON_COUNT = 3;
 
 /** @param {'pop' | 'cohort'} kind @param {Group[]} groups @param {string} emptyText */
 export function renderGroups(kind, groups, emptyText) {
@@ -56,8 +56,8 @@ function renderCluster(cluster) {
 }
 
 /** @param {Cluster} cluster */
-function renderOverrides({overrides, time}) {
-  return overrides.length > 0 && renderPanel('overrides', 'Overrides', renderTable(['ID', 'Override', 'Author', 'Reason', 'Expires in'],
+function renderOverrides({overrides, time, may_be_superseded: mayBeSuperseded}) {
+  return overrides.length > 0 && !mayBeSuperseded && renderPanel('overrides', 'Overrides', renderTable(['ID', 'Override', 'Author', 'Reason', 'Expires in'],
     overrides.map((override) => [String(override.id), override.description, override.author, override.reason,
       formatDuration(Date.parse(override.expires_at) - Date.parse(time))]), '', 4));
 }
@@ -71,29 +71,13 @@ function renderLateAudiences({late_audiences: audiences = [], time}) {
       formatPercent(late.stall_share, 1), `${formatNumber(late.sample_count)} over ${formatDuration(1000 * late.span_seconds)}`]), ''));
 }
 
-/** @param {{mode: string, canary_share: number}} steering */
-const formatMode = ({mode, canary_share: share}) => mode === 'canary' ? `canary ${formatPercent(share, 1)}` : mode;
-
-/** @param {Cluster} cluster */
-function renderComparisons({comparison, earlier_comparisons: earlier = []}) {
-  /** @param {Outcome} outcome */
-  const buildCells = (outcome) => outcome.viewer_hours === 0 ? ['0', '0', '', '', '', ''] : [formatNumber(outcome.mean_viewer_count),
-    formatNumber(outcome.viewer_hours, 1), formatPercent(outcome.stall_ratio, 3),
-    formatPercent(outcome.bitrate_viewer_hours && outcome.bitrate_viewer_hours / outcome.viewer_hours, 0),
-    formatBitrate(outcome.mean_bitrate_kbps), formatDollars(outcome.dollars_per_viewer_hour)];
-  const rows = [...comparison ? [comparison] : [], ...earlier].slice(0, MAX_COMPARISON_COUNT).flatMap((period) => [
-    [formatMode(period), 'Steered', ...buildCells(period.steered)],
-    [`${formatDate(period.since)} ${formatTime(period.since)} to ${period === comparison ? 'now' : formatTime(period.until)}`,
-      'Unsteered', ...buildCells(period.unsteered)],
-  ]);
-  return rows.length > 0 && renderPanel('comparison', 'Steered sessions against the rest',
-    renderTable(['Period', 'Sessions', 'Viewers', 'Viewer-hours', 'Stalled', 'With bitrate', 'Bitrate', 'Cost per viewer-hour'], rows, '', 2));
-}
-
 /** @param {Cluster} cluster */
 export function renderBadges(cluster) {
   /** @param {string} className @param {string} text */
   const renderBadge = (className, text) => createElement('span', {class: `badge ${className}`}, text);
+  if (cluster.may_be_superseded) {
+    return [renderBadge('unknown', 'settings unknown')];
+  }
   return [
     renderBadge(cluster.mode === 'active' ? 'healthy' : 'drained', formatMode(cluster)),
     ...cluster.freeze.is_frozen ? [renderBadge('degraded', 'frozen')] : [],

@@ -92,6 +92,28 @@ export interface Comparison {
   until: string;
   steered: Outcome;
   unsteered: Outcome;
+  figures?: Figure[];
+}
+
+export interface Interval {
+  value: number;
+  low: number;
+  high: number;
+}
+
+export interface Estimate {
+  session_count: number;
+  coverage: number;
+  interval?: Interval;
+}
+
+export interface Figure {
+  name: 'stall_ratio' | 'mean_bitrate_kbps' | 'dollars_per_viewer_hour';
+  steered: Estimate;
+  unsteered: Estimate;
+  difference?: Interval;
+  conclusion: 'lower' | 'higher' | 'none';
+  reason?: string;
 }
 
 export interface Member {
@@ -149,6 +171,7 @@ export interface LateAudience {
 export interface Cluster {
   time: string;
   source: string;
+  may_be_superseded?: boolean;
   settings_version: number;
   mode: string;
   canary_share: number;
@@ -227,6 +250,7 @@ export interface Explanation {
   shard: number;
   renewed_at: string;
   decisions: Decision[];
+  shared_ceilings?: {pop: string, channel: string, rungs_kbps: number[], effective_at: string}[];
 }
 
 export type SampleField = Exclude<keyof Sample, 'time_ms' | 'is_partial'>;

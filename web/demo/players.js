@@ -1,10 +1,12 @@
 // Starts one of the web players on the live stream, with the settings that docs/players.md advises.
 
+import {buildHlsJsOptions, configureDashJs, configureShaka, configureVideoJs} from '../failover.js';
+
 /**
  * @typedef {object} Settings
  * @property {string} kind hls.js, dash.js, shaka-hls, shaka-dash or video.js.
  * @property {string} [region]
- * @property {boolean} [withoutModule] Use only the player's own options, as a service that adds no code would.
+ * @property {boolean} [withoutModule] Use failover.js in place of the module.
  * @property {(status: import('../player/types.js').Status) => void} [onChange]
  * @property {object} [configuration] Further options for hls.js, dash.js or Shaka Player.
  * @property {(player: any) => void} [onCreate] Called with hls.js, dash.js or Shaka Player before it loads.
@@ -28,7 +30,6 @@
 const LATENCY_SECONDS = 10;
 const BUFFER_SECONDS = 8;
 const LOW_LATENCY_SECONDS = 3;
-const REQUEST_TIMEOUT_MS = 4000;
 const RETRY_INTERVAL_MS = 1000;
 
 /** @type {{Hls: typeof import('hls.js').default, dashjs: typeof import('dashjs'), shaka: any, videojs: any}} */
@@ -68,10 +69,8 @@ function loadScript(path) {
 /** @type {Starter} */
 async function startHlsJs(video, playback, settings, steer) {
   const {Hls} = libraries;
-  const retry = {maxNumRetry: 1, retryDelayMs: 500, maxRetryDelayMs: 500};
-  const policy = {default: {maxTimeToFirstByteMs: REQUEST_TIMEOUT_MS, maxLoadTimeMs: REQUEST_TIMEOUT_MS, timeoutRetry: retry, errorRetry: retry}};
   /** @type {any} */
-  const options = {liveSyncDuration: LATENCY_SECONDS, maxMaxBufferLength: BUFFER_SECONDS, errorPenaltyExpireMs: 10000, fragLoadPolicy: policy, playlistLoadPolicy: policy};
+  const options = {...(steer ? {} : buildHlsJsOptions(Hls)), liveSyncDuration: LATENCY_SECONDS, maxMaxBufferLength: BUFFER_SECONDS};
   if (!steer && playback.edge_url) {
     options.cmcd = {version: 2, eventTargets: [{url: buildCollectorUrl(playback), events: ['t', 'ps'], interval: 2}]};
   }
@@ -91,9 +90,6 @@ async function startDashJs(video, playback, settings, steer) {
     streaming: {
       delay: {liveDelay: playback.low_latency ? LOW_LATENCY_SECONDS : LATENCY_SECONDS},
       buffer: {bufferTimeDefault: BUFFER_SECONDS, bufferTimeAtTopQuality: BUFFER_SECONDS, bufferTimeAtTopQualityLongForm: BUFFER_SECONDS, fastSwitchEnabled: false},
-      fragmentRequestTimeout: REQUEST_TIMEOUT_MS,
-      manifestRequestTimeout: REQUEST_TIMEOUT_MS,
-      retryAttempts: {MPD: 0, MediaSegment: 0, InitializationSegment: 0},
       // The encoder shares this machine's clock, and the default is to ask a public time server.
       utcSynchronization: {enabled: false},
     },
@@ -103,18 +99,21 @@ async function startDashJs(video, playback, settings, steer) {
   settings.onCreate?.(player);
   if (steer) {
     steer.steerDashJs(player, video, buildOptions(playback, settings));
-  } else if (playback.edge_url) {
+  } else {
+    configureDashJs(player);
+  }
+  if (!steer && playback.edge_url) {
     const enabledKeys = ['sid', 'sta', 'bl', 'br', 'mtp', 'ot', 'ec', 'rc', 'url'];
     /** @type {any} */
     const cmcd = {enabled: true, version: 2, eventTargets: [{enabled: true, url: buildCollectorUrl(playback), events: ['ps', 'rr', 'e'], enabledKeys}]};
     player.updateSettings({streaming: {cmcd}});
   }
-  // After a failed segment, dash.js goes on with another pathway. After a failed MPD, it requests no further one.
   const {errors} = libraries.dashjs.MediaPlayer;
   player.on('error', (/** @type {any} */ {error}) => {
-    // It plays on after a failed report or steering request.
+    // It plays on after a failed report, steering request or segment, and with configureDashJs after a failed reload of the MPD.
     const isFromEdge = playback.edge_url && error.message?.startsWith(`${playback.edge_url}/v1/`);
-    if (!isFromEdge && error.code !== errors.DOWNLOAD_ERROR_ID_CONTENT_CODE && error.code !== errors.DOWNLOAD_ERROR_ID_INITIALIZATION_CODE) {
+    const isReload = !steer && error.code === errors.DOWNLOAD_ERROR_ID_MANIFEST_CODE && player.getActiveStream();
+    if (!isFromEdge && !isReload && error.code !== errors.DOWNLOAD_ERROR_ID_CONTENT_CODE && error.code !== errors.DOWNLOAD_ERROR_ID_INITIALIZATION_CODE) {
       settings.onFatalError(error.message);
     }
   });
@@ -128,21 +127,20 @@ async function startShaka(video, playback, settings, steer) {
   shaka.polyfill.installAll();
   const player = new shaka.Player();
   await player.attach(video);
-  const retryParameters = {timeout: REQUEST_TIMEOUT_MS, baseDelay: 100};
   player.configure({
     abr: {switchInterval: 2},
     manifest: {
       defaultPresentationDelay: playback.low_latency ? LOW_LATENCY_SECONDS : LATENCY_SECONDS,
       dash: {ignoreSuggestedPresentationDelay: true},
-      retryParameters,
     },
-    streaming: {bufferingGoal: BUFFER_SECONDS, lowLatencyMode: playback.low_latency, retryParameters},
+    streaming: {bufferingGoal: BUFFER_SECONDS, lowLatencyMode: playback.low_latency},
   });
   player.configure(settings.configuration ?? {});
   settings.onCreate?.(player);
   if (steer) {
     steer.steerShaka(player, video, buildOptions(playback, settings));
   } else {
+    configureShaka(player);
     player.configure({cmcd: {enabled: true, version: 1, includeKeys: ['bl', 'br', 'bs', 'mtp', 'ot', 'su']}});
   }
   /** @param {any} error */
@@ -152,42 +150,13 @@ async function startShaka(video, playback, settings, steer) {
   return () => player.destroy();
 }
 
-/** @param {{timeout?: number}} request */
-const limitTimeout = (request) => ({...request, timeout: Math.min(request.timeout || Infinity, REQUEST_TIMEOUT_MS)});
-
-/**
- * Ends the temporary exclusions of video.js. At a change of pathway it skips each variant that ever had one, so it would
- * go on playing that variant from the previous pathway, and lose its audio at the next change.
- * @param {any} player
- */
-function clearExclusions(player) {
-  for (const variant of player.tech(true).vhs.playlists.main.playlists) {
-    if (variant.excludeUntil < Infinity) {
-      delete variant.excludeUntil;
-    }
-  }
-}
-
-/**
- * Shows the subtitles again if video.js disables them in its handler of the present response, as it does after any failed
- * request for them. Call it from an onResponse hook, which runs just before that handler.
- * @param {any} player
- */
-async function restoreSubtitles(player) {
-  const findShowingTrack = () => Array.from(player.textTracks()).find((track) => track.mode === 'showing');
-  const track = findShowingTrack();
-  await Promise.resolve();
-  if (track?.mode === 'disabled') {
-    setTimeout(() => findShowingTrack() || (track.mode = 'showing'), RETRY_INTERVAL_MS);
-  }
-}
-
 /** @type {Starter} */
 async function startVideoJs(video, playback, settings) {
+  const isNew = !libraries.videojs.getPlayer(video);
   const player = libraries.videojs(video, {autoplay: true, html5: {vhs: {overrideNative: true, useNetworkInformationApi: false, limitRenditionByPlayerDimensions: false}}});
-  libraries.videojs.Vhs.xhr.onRequest(limitTimeout);
-  player.on('contentsteeringloadcomplete', () => clearExclusions(player));
-  player.one('xhr-hooks-ready', () => player.tech(true).vhs.xhr.onResponse(() => restoreSubtitles(player)));
+  if (isNew) {
+    configureVideoJs(player);
+  }
   player.one('error', () => settings.onFatalError(player.error().message));
   player.src({src: playback.hls_url, type: 'application/x-mpegURL'});
   // dispose() would remove the element, and the next source replaces this one anyway.

@@ -44,6 +44,7 @@ export class Attempt {
   #lastByteAgeMs = 0;
   /** The time without bytes, or for an encoder-paced segment the time by which it trails the encoder. */
   #lagMs = 0;
+  #commonWaitMs;
 
   /**
    * Sends request to url.
@@ -51,13 +52,25 @@ export class Attempt {
    * @param {import('./types.js').PlayerRequest} request
    * @param {string} url
    * @param {number} bufferEndMs
+   * @param {number} commonWaitMs The time to a first byte that no move would shorten.
    */
-  constructor(now, request, url, bufferEndMs) {
+  constructor(now, request, url, bufferEndMs, commonWaitMs) {
+    this.#commonWaitMs = commonWaitMs;
     this.#request = request;
     this.sentAt = now;
     this.#startedAt = now;
     this.#initialBufferEndMs = bufferEndMs;
-    this.transfer = request.send(url);
+    this.transfer = request.send(url, commonWaitMs);
+  }
+
+  /** The time to the first byte, or until now if there is none yet. */
+  get waitMs() {
+    return this.loadedBytes > 0 ? this.#firstByteAgeMs : this.ageMs;
+  }
+
+  /** The part of ageMs that is due to the pathway. */
+  get pathAgeMs() {
+    return this.ageMs - Math.min(this.waitMs, this.#commonWaitMs);
   }
 
   get isHung() {
@@ -102,8 +115,8 @@ export class Attempt {
     }
     // The buffer follows the video, so it says nothing about an audio request.
     const followsBuffer = this.#request.isEncoderPaced && this.#request.type === 'video';
-    this.#lagMs = this.ageMs - (followsBuffer ? bufferEndMs - this.#initialBufferEndMs : this.#lastByteAgeMs);
-    this.isLate ||= this.ageMs >= LATE_AGE_MS && this.#isBehind();
+    this.#lagMs = Math.min(this.ageMs - (followsBuffer ? bufferEndMs - this.#initialBufferEndMs : this.#lastByteAgeMs), this.pathAgeMs);
+    this.isLate ||= this.pathAgeMs >= LATE_AGE_MS && this.#isBehind();
     return byteCount;
   }
 
@@ -148,6 +161,6 @@ export class Attempt {
     if (this.#lagMs >= LATE_AGE_MS) {
       return true;
     }
-    return !isEncoderPaced && durationMs > 0 && 8 * this.loadedBytes < (this.#estimateSizeBits() * this.ageMs) / durationMs;
+    return !isEncoderPaced && durationMs > 0 && 8 * this.loadedBytes < (this.#estimateSizeBits() * this.pathAgeMs) / durationMs;
   }
 }

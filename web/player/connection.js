@@ -200,7 +200,18 @@ export class EdgeConnection {
           this.requestUrgentReport();
         },
         onClose: () => this.#delayReconnect(),
-        onTimeout: () => this.#replaceSocket(),
+        onRedirect: () => {
+          this.#delayReconnect();
+          this.#reportAt = 0;
+        },
+        onMissedReply: () => {
+          this.#selectNextEndpoint();
+          this.#replaceSocket();
+        },
+        onTimeout: () => {
+          this.isUnreachable = true;
+          this.#replaceSocket();
+        },
       });
     } catch {
       // Some browsers throw if the page's content security policy forbids the socket.
@@ -210,7 +221,6 @@ export class EdgeConnection {
 
   /** Gives a new socket one interval before the next poll, whose pooled connection may lead to the same edge. */
   #replaceSocket() {
-    this.isUnreachable = true;
     this.#reportAt = performance.now() + this.#intervalMs;
     this.#urgentReportAt = this.#reportAt;
     this.#openSocket();

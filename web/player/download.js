@@ -23,6 +23,8 @@ export const mayBeMissing = (status) => [...REFUSAL_STATUSES, ...MISSING_STATUSE
 export class Download {
   /** @type {import('./attempt.js').Attempt | undefined} The attempt in flight. */
   attempt;
+  /** The pathway of the last attempt. */
+  pathway = '';
   /** The earliest time of the next attempt. */
   retryAt = 0;
   requestedAt = performance.now();

@@ -1,13 +1,18 @@
-// Separates a low-latency download's time on the network from its time waiting for the encoder. Shaka Player counts
-// both, so its throughput estimate falls to the bitrate that it plays, and it steps down to the lowest rung.
+// Separates a download's transfer time from its waits for a low-latency encoder, and for a first byte on a distant link. Shaka Player
+// counts all of those, so its throughput estimate falls with the bitrate that it plays, and it stays on a low rung.
 
 const CHUNK_START_BOXES = ['styp', 'prft', 'emsg', 'moof'];
 // Shaka Player takes a faster download for a cache hit, and ignores it.
 const MIN_TRANSFER_MS = 10;
 
 export class EncoderWait {
-  #waitedMs = 0;
+  #waitedMs;
   #readAt = performance.now();
+
+  /** @param {number} commonWaitMs The time to a first byte that no rendition would shorten. */
+  constructor(commonWaitMs) {
+    this.#waitedMs = commonWaitMs;
+  }
 
   /**
    * Counts the time since the previous read as waiting if data starts a CMAF chunk.

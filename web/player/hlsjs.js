@@ -250,6 +250,8 @@ const wrapLoader = (InnerLoader, hls, router) => class {
     if (this.#isInterstitial) {
       return;
     }
+    // When the initialization segment of an abandoned rendition arrives, hls.js aborts the next fragment, even after it has parsed a chunk of that.
+    frag.initSegment?.loader?.abort();
     // hls.js parses the parts of a fragment as it does the chunks of one response.
     if (this.#hasDeliveredData || part?.index > 0) {
       // A chunk that hls.js finishes parsing after the abort makes it wait forever for the rest. stopLoad discards that chunk.

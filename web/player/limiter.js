@@ -87,7 +87,7 @@ export class BitrateLimiter {
    */
   raiseLimit(download, bufferMs) {
     const {attempt, measuresPath} = download;
-    const pathKbps = attempt && measuresPath ? (8 * attempt.loadedBytes) / Math.max(attempt.ageMs, 1) : Infinity;
+    const pathKbps = attempt && measuresPath ? (8 * attempt.loadedBytes) / Math.max(attempt.pathAgeMs, 1) : Infinity;
     const supportedKbps = Math.min(pathKbps, this.#findAffordableKbps(download, bufferMs));
     const isCeilingSupported = supportedKbps >= selectBitrate(this.#adapter.listBitrates(), this.ceilingKbps);
     this.#replacementKbps = isCeilingSupported ? Infinity : Math.max(supportedKbps, this.#replacementKbps);

@@ -3,6 +3,8 @@
 // A finished download describes the path for this long.
 const MAX_DOWNLOAD_AGE_MS = 4000;
 const MAX_ERROR_COUNT = 16;
+// A player that waits longer for each segment cannot keep up with the stream anyway.
+const MAX_COMMON_WAIT_MS = 2000;
 // The rate of the manifests is their mean over this time.
 const MANIFEST_WINDOW_MS = 10_000;
 
@@ -22,6 +24,21 @@ export class Measurements {
   #download;
   /** @type {{byteCount: number, endedAt: number}[]} */
   #manifests = [];
+  /** @type {{pathway: string, waitMs: number}[]} The last time to a first byte on each of the last two pathways. */
+  #waits = [];
+
+  /** The time to a first byte that two pathways have had, and that is thus due to the viewer's link or to the origin. */
+  get commonWaitMs() {
+    return this.#waits.length < 2 ? 0 : Math.min(...this.#waits.map(({waitMs}) => waitMs), MAX_COMMON_WAIT_MS);
+  }
+
+  /**
+   * @param {string} pathway
+   * @param {number} waitMs The time to a first byte, or a lower bound of it.
+   */
+  recordWait(pathway, waitMs) {
+    this.#waits = [...this.#waits.filter((wait) => wait.pathway !== pathway).slice(-1), {pathway, waitMs}];
+  }
 
   /**
    * Records a manifest that the token bucket has paid for.
@@ -45,7 +62,7 @@ export class Measurements {
    */
   recordDownload(now, attempt, isComplete) {
     if (attempt.loadedBytes > 0) {
-      this.#download = {byteCount: attempt.loadedBytes, elapsedMs: Math.max(attempt.ageMs, 1), endedAt: now, isComplete};
+      this.#download = {byteCount: attempt.loadedBytes, elapsedMs: Math.max(attempt.pathAgeMs, 1), endedAt: now, isComplete};
     }
   }
 
@@ -75,7 +92,7 @@ export class Measurements {
       }
     }
     if (attempt) {
-      members.push(encodeCustomKey('age', attempt.ageMs), encodeCustomKey('bytes', attempt.loadedBytes));
+      members.push(encodeCustomKey('age', attempt.pathAgeMs), encodeCustomKey('bytes', attempt.loadedBytes));
     }
     if (this.errorCount > 0) {
       members.push(`ec=(${Array(Math.min(this.errorCount, MAX_ERROR_COUNT)).fill('"request"').join(' ')})`);

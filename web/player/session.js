@@ -399,7 +399,9 @@ export class Session {
       download.hasFailed ||= isUnanswered;
       this.#cancelAttempt(now, download, true);
     } else if (isDue) {
-      download.attempt = new Attempt(now, download.request, this.#signUrl(download.getUrl(steering?.pathway ?? '')), this.#playback.bufferEndMs);
+      download.attempt = new Attempt(now, download.request, this.#signUrl(download.getUrl(steering?.pathway ?? '')), this.#playback.bufferEndMs,
+        this.#measurements.commonWaitMs);
+      download.pathway = steering?.pathway ?? '';
       this.#hasRequestedMedia ||= Boolean(steering) && download.isMedia;
       this.#measurements.bitrateKbps = bitrateKbps || this.#measurements.bitrateKbps;
     }
@@ -424,11 +426,11 @@ export class Session {
   }
 
   /**
-   * Reports whether the token bucket pays for the bytes of download.
+   * Reports whether the token bucket pays for the bytes of download. While no edge could pay for manifests, only the meters count them.
    * @param {Download} download
    */
   #isCharged({resource, isOverhead}) {
-    return Boolean(resource && (!isOverhead || this.#steering?.grant.isChargingManifests));
+    return Boolean(resource && (!isOverhead || (this.#steering?.grant.isChargingManifests && !this.#steering.connection.isUnreachable)));
   }
 
   /** @param {Download} download */
@@ -499,10 +501,14 @@ export class Session {
       return;
     }
     const wasLate = attempt.isLate;
+    const wasWaiting = attempt.loadedBytes === 0;
     const byteCount = attempt.sampleProgress(now, this.#playback.bufferEndMs);
     if (byteCount > 0 && this.#isCharged(download)) {
       this.#steering?.grant.charge(byteCount);
       this.#recordAnswer(download);
+    }
+    if (resource && wasWaiting && (attempt.isLate || (byteCount > 0 && download.isMedia))) {
+      this.#measurements.recordWait(download.pathway, attempt.waitMs);
     }
     if (resource && attempt.isLate && !wasLate) {
       this.#steering?.connection.requestUrgentReport();

@@ -292,10 +292,10 @@ const createPlugin = ({session, Engine, networking, description, filterRequest, 
     rejectRequest({...OPERATION_ABORTED_ERROR, data: []});
   };
 
-  /** @param {string} url */
-  function sendAttempt(url) {
+  /** @param {string} url @param {number} commonWaitMs */
+  function sendAttempt(url, commonWaitMs) {
     const progress = {loaded: 0, total: 0};
-    const encoderWait = new EncoderWait();
+    const encoderWait = new EncoderWait(commonWaitMs);
     let isActive = true;
     const engine = new Engine(
       (/** @type {number} */ elapsedMs, /** @type {number} */ byteCount) =>

@@ -6,6 +6,10 @@ export const DEFAULT_DEADLINE_MS = 1000;
 export const REPLY_TIMEOUT_MS = 4000;
 // An edge sends a directive at least every 10 s to a player that reports, even if it renews no ceiling.
 const KEEPALIVE_TIMEOUT_MS = 12000;
+// An edge answers each report that has an error, or a request without a byte for 1 s.
+const TROUBLE_PATTERN = /,ec=|-age="\d{4,}",com\.kiwara-bytes="0"/;
+const TROUBLE_REPLY_TIMEOUT_MS = 1500;
+const GOING_AWAY_CODE = 1001;
 // A directive can name one of this many latest reports.
 const REPORT_HISTORY_LENGTH = 32;
 
@@ -15,6 +19,8 @@ const REPORT_HISTORY_LENGTH = 32;
  * @property {(directive: import('./types.js').Directive, sentAt: number) => void} onDirective
  * @property {(directive: import('./types.js').Directive) => void} onLateDirective
  * @property {() => void} onClose The edge closed the socket, or never answered on it. Not called after close().
+ * @property {() => void} onRedirect The edge closed the socket because another edge serves the session better.
+ * @property {() => void} onMissedReply A report of trouble got no directive, so the socket was closed.
  * @property {() => void} onTimeout The edge has stopped answering, so the socket was closed.
  */
 
@@ -27,6 +33,8 @@ export class EdgeSocket {
   #sequence = 0;
   #takenAt = 0;
   #receiveTimer = 0;
+  /** Runs while a report of trouble awaits a directive, and is 0 otherwise. */
+  #replyTimer = 0;
 
   /**
    * @param {string} steeringUrl The newest RELOAD-URI, with the playback token.
@@ -37,7 +45,7 @@ export class EdgeSocket {
     this.#socket = new WebSocket(steeringUrl.replace(/^http/, 'ws').replace('/v1/steer?', '/v1/socket?'));
     this.#socket.onopen = listener.onOpen;
     this.#socket.onmessage = (event) => this.#handleDirective(JSON.parse(event.data));
-    this.#socket.onclose = () => this.#handleFailure(listener.onClose);
+    this.#socket.onclose = (event) => this.#handleFailure(event.code === GOING_AWAY_CODE ? listener.onRedirect : listener.onClose);
     this.#restartReceiveTimer(REPLY_TIMEOUT_MS, listener.onClose);
   }
 
@@ -57,10 +65,14 @@ export class EdgeSocket {
     this.#sendTimes.set(this.#reportNumber, now);
     this.#sendTimes.delete(this.#reportNumber - REPORT_HISTORY_LENGTH);
     this.#socket.send(`${this.#reportNumber} ${this.#sequence} ${elapsedMs} ${pathway || '-'} ${cmcd}${ceilingKey}`);
+    if (this.#sequence > 0 && !this.#replyTimer && TROUBLE_PATTERN.test(cmcd)) {
+      this.#replyTimer = window.setTimeout(() => this.#handleFailure(this.#listener.onMissedReply), TROUBLE_REPLY_TIMEOUT_MS);
+    }
   }
 
   close() {
     clearTimeout(this.#receiveTimer);
+    clearTimeout(this.#replyTimer);
     Object.assign(this.#socket, {onopen: null, onmessage: null, onclose: null});
     this.#socket.close();
   }
@@ -68,6 +80,8 @@ export class EdgeSocket {
   /** @param {import('./types.js').Directive} directive */
   #handleDirective(directive) {
     const now = performance.now();
+    clearTimeout(this.#replyTimer);
+    this.#replyTimer = 0;
     const sentAt = this.#sendTimes.get(directive['X-REPORT']) ?? -Infinity;
     if (directive['X-SEQUENCE'] <= this.#sequence) {
       return;

@@ -51,7 +51,7 @@ export class Steering {
   #mode;
   /** @type {string[]} The pathways whose gates admit the player without an edge. In shadow mode, all listed ones. */
   #fallbacks = [];
-  /** @type {{pathway: string, answeredAt: number} | undefined} The pathway before a move, until the new one answers. The floor pays for it. */
+  /** @type {{pathway: string, answeredAt: number} | undefined} The pathway before a move, until the new one answers. */
   #previous;
   /** An active player asks for an admission, which moves it off its failing PoP. It retries that PoP meanwhile. */
   #isRequestingFailover = false;

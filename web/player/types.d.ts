@@ -44,7 +44,7 @@ export interface PlayerRequest {
   /** Its type is 'other', because playback can do without it, but it is charged as a manifest. */
   isSubtitlePlaylist?: boolean;
   /** Starts an attempt. The adapter reports its end with Session.completeAttempt or Session.failAttempt. */
-  send(url: string): Transfer;
+  send(url: string, commonWaitMs: number): Transfer;
   /** Ends the request as aborted, so that the player makes it again. */
   abandon(): void;
   /** Ends the request with status 403. */

@@ -65,18 +65,41 @@ test('a RELOAD-URI of another origin moves the socket', async (context) => {
 test('a closed socket is replaced by polls with the newest state, and is opened again', async (context) => {
   const {page, socket} = await openSocket(context);
   await socket.push({'X-SEQUENCE': 1, 'RELOAD-URI': 'https://edge.example/v1/steer?state=2'});
-  socket.onclose();
+  socket.onclose({code: 1006});
   await page.advance(2000);
   assert.equal(page.polls[1].url.searchParams.get('state'), '2');
   await page.answerPoll();
   assert.equal(page.sockets.length, 2);
 });
 
+test('a socket that its edge closes with 1001 is followed by a poll at once', async (context) => {
+  const {page, socket} = await openSocket(context);
+  await socket.push({'X-SEQUENCE': 1});
+  socket.onclose({code: 1001});
+  await page.advance(100);
+  assert.equal(page.polls.length, 2);
+});
+
+for (const isAnswered of [false, true]) {
+  test(`a socket is replaced 1.5 s after a report of a failing path unless it is answered: ${isAnswered}`, async (context) => {
+    const {page, socket} = await openSocket(context);
+    await socket.push({'X-SEQUENCE': 1});
+    (await page.startRequest()).fail(503);
+    await page.advance(500);
+    assert.match(socket.reports.at(-1), /ec=/);
+    if (isAnswered) {
+      await socket.push({'X-SEQUENCE': 2, 'X-REPORT': 2});
+    }
+    await page.advance(1200);
+    assert.equal(page.sockets.length, isAnswered ? 1 : 2);
+  });
+}
+
 test('a socket that always fails is tried ever less often', async (context) => {
   const page = await startSteeredSession(context);
   context.mock.method(Math, 'random', () => 0.5);
   while (page.now < 60_000) {
-    page.sockets.at(-1).onclose?.();
+    page.sockets.at(-1).onclose?.({code: 1006});
     (await page.startRequest({bitrateKbps: 500})).complete(1000);
     await page.advance(2000);
     await page.answerPoll();

@@ -50,7 +50,7 @@ for (let seed = 1; seed <= SEED_COUNT; seed++) {
           socket.onopen?.();
         } else if (random() < 0.01) {
           socket.close();
-          socket.onclose?.();
+          socket.onclose?.({code: 1006});
         } else if (socket.reports.length > 0 && socket.onmessage && random() < 0.1) {
           socket.ceilingKbps ??= Math.min(readCeiling(new URL(socket.url)), Number(/kiwara-cl="(\d+)"/.exec(socket.reports[0])?.[1]));
           socket.ceilingKbps -= drawCut();

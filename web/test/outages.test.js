@@ -269,6 +269,17 @@ test('a player that has returned to its previous PoP stops when that would count
   assert.equal(request.transfers.length, length);
 });
 
+test('without a gate, a player makes its first request only once an edge has admitted it', async (context) => {
+  const page = new Environment(context);
+  const request = await page.startRequest({bitrateKbps: 500});
+  for (; page.now < 10_000; await page.advance(1000)) {
+    await page.polls[page.polls.length - 1].reply({}, 503);
+  }
+  assert.equal(request.transfers.length, 0);
+  await page.answerPoll({'X-ADMITTED': true});
+  assert.equal(request.transfers.length, 1);
+});
+
 test('a player does not return to a previous PoP that the move has not named', async (context) => {
   const page = await startSteeredSession(context);
   const request = await failMoveWithoutEdge(page, {});

@@ -26,8 +26,9 @@ async function startAtFloor(context, members) {
  * @param {import('node:test').TestContext} context
  * @param {object} members Those of each directive.
  * @param {Record<string, string>} [playlistHeaders]
+ * @param {boolean} [hasEdge] Whether an edge answers after the first directive.
  */
-async function playAtFloor(context, members, playlistHeaders) {
+async function playAtFloor(context, members, playlistHeaders, hasEdge = true) {
   const page = await startAtFloor(context, members);
   let byteCount = 0;
   let completedCount = 0;
@@ -44,7 +45,7 @@ async function playAtFloor(context, members, playlistHeaders) {
       request = undefined;
     }
     await page.advance(100);
-    await page.answerPoll({'X-GRANT': FLOOR_GRANT, ...members});
+    await (hasEdge ? page.answerPoll({'X-GRANT': FLOOR_GRANT, ...members}) : page.polls[page.polls.length - 1].reply({}, 503));
   }
   return {byteCount, segmentCount: Math.floor(completedCount / 2), cmcd: page.polls[page.polls.length - 1].cmcd};
 }
@@ -59,6 +60,10 @@ test('a session reports the rate of its playlists, and plays in real time if tha
   assert.equal(segmentCount, 30);
   // The last 10 s have four or five playlists.
   assert.match(cmcd, /com\.kiwara-oh="(640|800)"/);
+});
+
+test('a session with undeclared reloads plays in real time while no edge answers', async (context) => {
+  assert.equal((await playAtFloor(context, {'X-OVERHEAD': {kbps: 0, until_ms: 0}}, {}, false)).segmentCount, 30);
 });
 
 test('a compressed playlist is charged and reported at its Content-Length', async (context) => {
@@ -82,6 +87,7 @@ test('the rate for playlists ends without a renewal', async (context) => {
       request = await page.startRequest(PLAYLIST);
     }
     await page.advance(100);
+    await page.answerPoll({'X-GRANT': FLOOR_GRANT, 'X-OVERHEAD': {kbps: 0, until_ms: 0}});
   }
   const limitBits = 500 * (30_000 + 8000) + 2000 * 10_000;
   assert.ok(bitCount <= limitBits && bitCount >= limitBits - 8 * PLAYLIST_BYTES, `${bitCount} bits, expected about ${limitBits}`);

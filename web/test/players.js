@@ -8,6 +8,9 @@ import {variations} from './variations.js';
 const SAMPLE_INTERVAL_MS = 200;
 const RESTART_DELAY_MS = 1000;
 
+// On a machine with only loopback, Chromium reports that it is offline, and hls.js then never retries a failed segment.
+Object.defineProperty(navigator, 'onLine', {value: true});
+
 const specification = JSON.parse(new URLSearchParams(location.search).get('specification') ?? '');
 const video = /** @type {HTMLVideoElement} */ (document.querySelector('video'));
 const meter = new PlaybackMeter(video);
@@ -22,6 +25,10 @@ async function runSession() {
     onCreate(player) {
       Object.assign(window, {player, runAction: (/** @type {string} */ name) =>
         actions[name]({player, video, settings: specification, playerStatus}).catch((error) => playerStatus.fatalErrors.push(`${name}: ${error.code ?? error}`))});
+      // The players share their processors with the servers. After three dropped frames, Shaka Player would ban a variant for 30 s.
+      if (specification.kind.startsWith('shaka') && specification.withoutModule) {
+        player.configure('abr.droppedFrames', false);
+      }
       if (specification.variation === 'signed requests') {
         signRequests(player, specification.kind);
       }

@@ -23,6 +23,35 @@ test('a hung request is reported after 1 s, and restarts on the directed pathway
   assert.equal(request.outcome, '');
 });
 
+test('a wait for the first byte that two pathways have had is not reported, and a longer one is', async (context) => {
+  const page = await startSteeredSession(context);
+  const first = await page.startRequest({bitrateKbps: 500});
+  await page.advance(1000);
+  await page.answerPoll(MOVE);
+  await page.advance(1300);
+  first.complete(125_000);
+  await page.answerPoll(MOVE);
+  const pollCount = page.polls.length;
+  for (let index = 0; index < 5; index++) {
+    await page.advance(700);
+    await page.answerPoll(MOVE);
+    const request = await page.startRequest({bitrateKbps: 1000});
+    await page.advance(1300);
+    request.complete(250_000);
+    await page.answerPoll(MOVE);
+    assert.equal(request.outcome, '');
+  }
+  // An edge takes a request without bytes for a failing one from an age of 400 ms.
+  const ages = page.polls.slice(pollCount).map(({cmcd}) => Number(/age="(\d+)"/.exec(cmcd)?.[1] ?? 0));
+  assert.ok(ages.length >= 5 && Math.max(...ages) < 400, `the reported ages are ${ages}`);
+  // The first segment was requested before a second pathway had shown the wait.
+  const downloadTimes = page.polls.slice(pollCount).flatMap(({cmcd}) => /-sd="(\d+)"/.exec(cmcd)?.[1] ?? []).map(Number).slice(1);
+  assert.ok(downloadTimes.length >= 4 && Math.max(...downloadTimes) < 400, `the reported download times are ${downloadTimes}`);
+  const hung = await page.startRequest({bitrateKbps: 1000});
+  await page.advance(2200);
+  assert.equal(hung.outcome, 'abandoned');
+});
+
 for (const isPaused of [false, true]) {
   test(`a move between two segments arrives at once, unless paused (${isPaused})`, async (context) => {
     const page = await startSteeredSession(context);

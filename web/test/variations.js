@@ -103,10 +103,49 @@ function breakSegmentDuringParsing() {
   return {progressive: true};
 }
 
+/** Delays a higher rendition's initialization segment until hls.js is parsing the first chunk of a lowest segment. */
+function delayInitialization() {
+  // hls.js parses chunks of at least 128 KiB.
+  const CHUNK_BYTES = 140_000;
+  const MAX_DELAY_MS = 300;
+  /** @type {(() => void) | undefined} */
+  let releaseInitialization;
+  const {fetch} = window;
+  window.fetch = async (...parameters) => {
+    const {url = ''} = /** @type {Request} */ (parameters[0]);
+    if (/init-[12]/.test(url)) {
+      const released = new Promise((resolve) => setTimeout((releaseInitialization = () => resolve(undefined)), MAX_DELAY_MS));
+      const response = await fetch(...parameters);
+      const body = await response.arrayBuffer();
+      await released;
+      return new Response(body, response);
+    }
+    const release = url.includes('segment-0-') && releaseInitialization;
+    const response = await fetch(...parameters);
+    if (!release) {
+      return response;
+    }
+    releaseInitialization = undefined;
+    const body = new Uint8Array(await response.arrayBuffer());
+    return new Response(new ReadableStream({
+      start(controller) {
+        controller.enqueue(body.slice(0, CHUNK_BYTES));
+        release();
+        setTimeout(() => {
+          controller.enqueue(body.slice(CHUNK_BYTES));
+          controller.close();
+        }, MAX_DELAY_MS);
+      },
+    }), response);
+  };
+  return {progressive: true};
+}
+
 /** @type {Record<string, (() => object | void) | undefined>} */
 export const variations = {
   'progressive': () => ({progressive: true}),
   'broken segment': breakSegmentDuringParsing,
+  'late initialization': delayInitialization,
   'capped to player size': () => ({capLevelToPlayerSize: true}),
   'unordered ladder': buildUnorderedLadder,
   'credentials': () => ({xhrSetup: (/** @type {XMLHttpRequest} */ xhr) => void (xhr.withCredentials = true)}),

@@ -8,9 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/controller"
 	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/telemetry"
@@ -31,11 +30,12 @@ var ErrNoDecision = errors.New("the audit log has no decision")
 
 // Explanation is the decisions for one cohort up to some time.
 type Explanation struct {
-	Cohort        string     `json:"cohort"`
-	Shard         uint32     `json:"shard"`
-	DeviceMaxKbps uint32     `json:"device_max_kbps" doc:"The highest bitrate of the cohort's device class at renewed_at."`
-	RenewedAt     time.Time  `json:"renewed_at" doc:"The time of the last batch, which renewed the first decision."`
-	Decisions     []Decision `json:"decisions" doc:"The decision in force, then those of the five minutes before, newest first."`
+	Cohort         string          `json:"cohort"`
+	Shard          uint32          `json:"shard"`
+	DeviceMaxKbps  uint32          `json:"device_max_kbps" doc:"The highest bitrate of the cohort's device class at renewed_at."`
+	RenewedAt      time.Time       `json:"renewed_at" doc:"The time of the last batch, which renewed the first decision."`
+	Decisions      []Decision      `json:"decisions" doc:"The decision in force, then those of the five minutes before, newest first."`
+	SharedCeilings []SharedCeiling `json:"shared_ceilings,omitempty" doc:"On a PoP with shared playlists, these bind the players without the module, whatever the decisions say."`
 }
 
 // Decision is one lease.
@@ -98,6 +98,7 @@ func Read(fileSystem vfs.FS, dataDirectory string, t *topology.Topology, query Q
 	explanation := &Explanation{Cohort: t.FormatCohort(query.Cohort), Shard: uint32(shard), RenewedAt: recent.renewedAt.Time()}
 	// Only a log without that figure, such as one of holds alone, takes it from the present settings.
 	explanation.DeviceMaxKbps = cmp.Or(recent.deviceMaxKbps, uint32(t.Deployment.DeviceClasses[query.Cohort.Device()].MaxKbps))
+	explanation.SharedCeilings = listSharedCeilings(t, query.Cohort, recent.GetGroups())
 	issues[len(issues)-1].deviceMaxKbps = explanation.DeviceMaxKbps
 	for _, issued := range slices.Backward(issues[max(0, len(issues)-query.Count):]) {
 		issued.deviceMaxKbps = cmp.Or(issued.deviceMaxKbps, explanation.DeviceMaxKbps)
@@ -114,7 +115,7 @@ func findIssue(log audit.Log, current *message.Lease, latest clock.Millis) (issu
 	high := latest
 	for high-low > clock.Minute {
 		middle := low + (high-low)/2
-		probe := &cohortReplay{cohort: cohort, until: audit.Beginning, state: lease.NewState()}
+		probe := newCohortReplay(cohort, audit.Beginning)
 		if err := log.Replay(middle, middle, probe); err != nil {
 			return issue{}, err
 		}
@@ -182,11 +183,11 @@ func (i issue) describe(t *topology.Topology) Decision {
 	return decision
 }
 
-// cohortReplay is an audit.Consumer that runs the shard's state machine on the changes of one cohort.
+// cohortReplay is an audit.Consumer that runs the shard's state machine until a time, and follows one cohort.
 type cohortReplay struct {
+	*controller.Replay
 	cohort    topology.CohortID
 	until     clock.Millis
-	state     *lease.State
 	issues    []issue
 	renewedAt clock.Millis
 	// deviceMaxKbps is that of the cohort in the last plan, or 0.
@@ -195,54 +196,50 @@ type cohortReplay struct {
 	startedAt clock.Millis
 }
 
+func newCohortReplay(cohort topology.CohortID, until clock.Millis) *cohortReplay {
+	r := &cohortReplay{cohort: cohort, until: until}
+	r.Replay = controller.NewStateMachine(r.observeRecord)
+	return r
+}
+
 func replayCohort(log audit.Log, cohort topology.CohortID, from, until clock.Millis) (*cohortReplay, error) {
-	replay := &cohortReplay{cohort: cohort, until: until, state: lease.NewState()}
+	replay := newCohortReplay(cohort, until)
 	err := log.Replay(from, until, replay)
 	if replay.startedAt == 0 || replay.startedAt > until {
 		// The retained log starts after until, so its first snapshot says nothing of that time.
-		replay.state = lease.NewState()
+		replay = newCohortReplay(cohort, until)
 	}
 	return replay, err
 }
 
-func (r *cohortReplay) isOtherCohort(l *message.Lease) bool {
-	return topology.CohortID(l.Cohort) != r.cohort
-}
-
-func (r *cohortReplay) getLease() *message.Lease {
-	if leases := r.state.Leases(); len(leases) > 0 {
-		return leases[0]
+// findLease returns the cohort's member of leases, or nil.
+func (r *cohortReplay) findLease(leases []*message.Lease) *message.Lease {
+	if index := slices.IndexFunc(leases, func(l *message.Lease) bool { return topology.CohortID(l.Cohort) == r.cohort }); index >= 0 {
+		return leases[index]
 	}
 	return nil
 }
 
-func (r *cohortReplay) Restore(data []byte) error {
-	snapshot := &message.ShardSnapshot{}
-	if err := proto.Unmarshal(data, snapshot); err != nil {
-		return fmt.Errorf("decode shard snapshot: %w", err)
-	}
-	snapshot.Leases = slices.DeleteFunc(snapshot.Leases, r.isOtherCohort)
-	r.state = lease.RestoreState(snapshot)
-	return nil
-}
+func (r *cohortReplay) getLease() *message.Lease { return r.findLease(r.ListLeases()) }
 
 func (r *cohortReplay) Apply(entry audit.Entry) {
-	if r.startedAt == 0 {
-		r.startedAt = entry.At
+	r.startedAt = cmp.Or(r.startedAt, entry.At)
+	if entry.At <= r.until {
+		r.Replay.Apply(entry)
 	}
-	record := &message.ShardRecord{}
-	if entry.At > r.until || proto.Unmarshal(entry.Data, record) != nil {
+}
+
+func (r *cohortReplay) observeRecord(entry audit.Entry, record *message.ShardRecord, issued []*message.Lease, _ []*message.GroupDecision) {
+	if record != r.GetLastBatch() {
 		return
 	}
-	record.Changes = slices.DeleteFunc(record.Changes, r.isOtherCohort)
-	issued, accepted := r.state.Apply(entry.Term, record)
-	if accepted {
-		r.renewedAt = entry.At
-		if maxima := record.Figures.GetDeviceMaxKbps(); r.cohort.Device() < len(maxima) {
-			r.deviceMaxKbps = maxima[r.cohort.Device()]
-		}
+	r.renewedAt = entry.At
+	if maxima := record.Figures.GetDeviceMaxKbps(); r.cohort.Device() < len(maxima) {
+		r.deviceMaxKbps = maxima[r.cohort.Device()]
 	}
-	for _, l := range issued {
-		r.issues = append(r.issues, issue{l, record, r.deviceMaxKbps})
+	if own := r.findLease(issued); own != nil {
+		// The other cohorts' leases would stay in memory with the record.
+		record.Changes = nil
+		r.issues = append(r.issues, issue{own, record, r.deviceMaxKbps})
 	}
 }

@@ -1,8 +1,3 @@
-// Package incident groups related findings into incidents, and measures what each did to viewers.
-//
-// Every ledger gets the status of every node, so each tracks incidents by itself, with or without a quorum. Ledgers exchange
-// their records. Two records describe one incident if they have the same category and overlap in time and subject, and
-// the better observed one stays. A ledger that was down, cut off or replaced thus gets the records of one that was not.
 package incident
 
 import (

@@ -208,11 +208,7 @@ func (i *Incident) update(cluster *status.Cluster, layout *topology.Topology, ob
 	}
 	i.EndedAt = time.Time{}
 	i.Cause = i.findCause()
-	var lateViewerCount int64
-	for _, late := range cluster.LateAudiences {
-		lateViewerCount += late.ViewerCount
-	}
-	i.LateViewerCount = max(i.LateViewerCount, lateViewerCount)
+	i.LateViewerCount = max(i.LateViewerCount, cluster.CountLateViewers())
 	if slices.ContainsFunc(observations, func(observed observation) bool { return observed.finding.UnconfirmedSince.IsZero() }) {
 		i.ObservedSeconds += cluster.ComputeReportingShare()
 	} else {

@@ -20,8 +20,10 @@ func NewClusterCollector(getCluster func() *status.Cluster) prometheus.Collector
 		if cluster.Audience.Coverage.IsCurrent() {
 			w.WriteGauge("waiting_joiners", "Joiners that have no path yet.", float64(cluster.WaitingCount))
 		}
-		w.WriteGauge("overrides", "Active overrides.", float64(len(cluster.Overrides)))
-		writeBudget(w, cluster.Budget)
+		if !cluster.MayBeSuperseded {
+			w.WriteGauge("overrides", "Active overrides.", float64(len(cluster.Overrides)))
+			writeBudget(w, cluster.Budget)
+		}
 		writeFindings(w, cluster.Findings)
 		for _, region := range cluster.Regions {
 			labeled := w.withLabels(prometheus.Labels{"region": region.Name})

@@ -1,5 +1,3 @@
-// Package status turns the nodes' status messages into the view of the cluster that operators see. Its types are
-// the JSON of the admin API.
 package status
 
 import (
@@ -18,6 +16,7 @@ import (
 type Cluster struct {
 	Time               time.Time      `json:"time"`
 	Source             string         `json:"source" doc:"The ledger that built this view."`
+	MayBeSuperseded    bool           `json:"may_be_superseded,omitempty" doc:"No edge, aggregator or pop-agent reports to the source or its peers. The settings, mode, freeze, caps and overrides are their last ones, and may not be in force."`
 	SettingsVersion    uint64         `json:"settings_version"`
 	Mode               config.Mode    `json:"mode"`
 	CanaryShare        float64        `json:"canary_share"`
@@ -26,8 +25,9 @@ type Cluster struct {
 	Audience           Audience       `json:"audience"`
 	IsPartial          bool           `json:"is_partial" doc:"Some edges are silent, so audience figures may be too low."`
 	WaitingCount       int64          `json:"waiting_count" required:"false" doc:"Joiners that have no path yet."`
-	LateAudiences      []LateAudience `json:"late_audiences,omitempty" doc:"By provider, for 15 minutes after its last late log."`
+	LateAudiences      []LateAudience `json:"late_audiences,omitempty" doc:"By provider, until its next late log is a minute overdue."`
 	Budget             Budget         `json:"budget"`
+	Contracts          []Contract     `json:"contracts,omitempty" doc:"The providers with a commitment or a minimum share."`
 	Comparison         *Comparison    `json:"comparison,omitempty" doc:"Present in the modes canary and shadow."`
 	EarlierComparisons []Comparison   `json:"earlier_comparisons,omitempty" doc:"Those of earlier modes and canary shares, newest first."`
 	Regions            []Group        `json:"regions"`
@@ -134,6 +134,7 @@ type Budget struct {
 	SpentDollars     float64   `json:"spent_dollars" required:"false" doc:"Metered, plus a bound for what the meters have not reported yet."`
 	EstimatedDollars float64   `json:"estimated_dollars" required:"false" doc:"The part of spent_dollars that no meter confirms."`
 	CommittedDollars float64   `json:"committed_dollars" required:"false" doc:"The spend so far, plus the shards' slices and the audience's floors and manifests until the window's end."`
+	OverheadDollars  float64   `json:"overhead_dollars" required:"false" doc:"Reserved beside committed_dollars: a forecast of what players will spend in this window without a seat or credit."`
 	LowestCapDollars float64   `json:"lowest_cap_dollars" required:"false" doc:"The lowest cap that would not be pending. It falls as credit expires unused."`
 	ForecastDollars  float64   `json:"forecast_dollars" required:"false" doc:"The expected bill at the window's end. It is below spent_dollars if the meters are expected to confirm less than that."`
 	TargetKbps       float64   `json:"level_kbps" required:"false" doc:"The bitrate that the spend price allows on the cheapest provider."`
@@ -149,7 +150,7 @@ type PopHealth string
 // The classes of PoP health.
 const (
 	PopHealthy PopHealth = "healthy"
-	// PopDegraded has stalled viewers, unusable reports, or much less capacity than it reports or recently had.
+	// PopDegraded has stalled viewers, unusable reports, a lasting ban, or much less capacity than it reports or recently had.
 	PopDegraded PopHealth = "degraded"
 	// PopSilent does not report to its pop-agent.
 	PopSilent PopHealth = "silent"
@@ -167,6 +168,9 @@ type Pop struct {
 	Health                PopHealth `json:"health" enum:"healthy,degraded,silent,unknown"`
 	IsFailing             bool      `json:"is_failing" doc:"Most of its viewers' requests fail or receive no bytes."`
 	ReportedAt            time.Time `json:"reported_at,omitzero"`
+	LoggedAt              time.Time `json:"logged_at,omitzero" doc:"The time of the newest log line that a running edge has got."`
+	MeteredAt             time.Time `json:"metered_at,omitzero" doc:"The time of the newest meter reading that the PoP's pop-agent has got."`
+	CumulativeBytes       int64     `json:"cumulative_bytes,omitempty" doc:"The value of that reading."`
 	CapacityKbps          int64     `json:"capacity_kbps" required:"false"`
 	EstimatedCapacityKbps int64     `json:"estimated_capacity_kbps" required:"false" doc:"The capacity that the viewers' measurements imply."`
 	LoadKbps              *int64    `json:"load_kbps,omitempty" doc:"Absent if the deployment declares the PoP's capacity, since such a PoP reports no load."`

@@ -102,6 +102,10 @@ func (s *Snapshot) addCoverage(cluster *Cluster) {
 func (s *Snapshot) measureSpendCoverage(leader topology.NodeID) Coverage {
 	t := s.Settings.Topology
 	coverage := s.measureCoverage(slices.Concat(t.ListNodes(config.RoleEdge), t.ListNodes(config.RolePopAgent)))
+	if s.MayBeSuperseded {
+		coverage.State = CoverageUnknown
+		return coverage
+	}
 	ledger := s.Statuses[cmp.Or(leader, s.Self)].GetLedger()
 	roundAt := clock.Millis(ledger.GetRoundAtMs())
 	window := s.findBudgetWindow(leader)
@@ -189,6 +193,10 @@ func (f *Finding) hasLostEvidence(cluster *Cluster, unknown map[evidence][]strin
 // checkCoverage reports what is unknown, so that a view without data never looks healthy.
 func (d *diagnosis) checkCoverage() {
 	unknown := listUnknown(d.cluster)
+	if d.MayBeSuperseded {
+		d.add(Critical, kindStatusUnknown, "settings",
+			"No edge, aggregator or pop-agent reports to this ledger or its peers, so others may have superseded them, and the settings in force are unknown")
+	}
 	d.addForAll(Critical, kindStatusUnknown, "audience", "No edge reports for these regions, so their audience is unknown", unknown[evidenceAudience])
 	d.addForAll(Critical, kindStatusUnknown, "pops", "No current data of these PoPs comes from a pop-agent, so their state is unknown", unknown[evidencePops])
 	d.addForAll(Critical, kindStatusUnknown, "shards", "Controllers of these shards do not report, so their state is unknown", unknown[evidenceShards])

@@ -68,11 +68,16 @@ func (d *diagnosis) checkDrops(detectors map[string]dropDetector) {
 		for id := range d.cluster.Pops {
 			if pop := &d.cluster.Pops[id]; pop.Region == region.Name {
 				counts.byPop[id] = pop.ViewerCount
+				// Without a gate, an edge sees a passive player only just after its join, or while its log is prompt.
+				if d.Settings.Topology.Pops[id].Gate == "" {
+					counts.byPop[id] -= pop.PassiveCount
+					counts.region = max(0, counts.region-pop.PassiveCount)
+				}
 			}
 		}
 		if share := detector.update(d.cluster.Time, counts); share > 0 {
 			before := detector.recent[0]
-			region.MissingCount = before.region - region.ViewerCount
+			region.MissingCount = before.region - counts.region
 			d.cluster.Audience.MissingCount += region.MissingCount
 			for id, viewerCount := range before.byPop {
 				d.cluster.Pops[id].MissingCount = int64(share * float64(viewerCount))

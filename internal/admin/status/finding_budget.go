@@ -66,6 +66,9 @@ func (d *diagnosis) checkExcessSpend() {
 	case ledger.GetUncontrolledMicros() > 0 && budget.ForecastDollars > budget.CapDollars && !budget.IsCapPending:
 		d.add(Critical, kindCapExceeded, "", "The cap of %s will be exceeded: players that escape every limit bring the forecast to %s",
 			FormatDollars(budget.CapDollars), FormatDollars(budget.ForecastDollars))
+	case budget.SpentDollars > budget.CapDollars && !budget.IsCapPending:
+		d.add(Critical, kindCapExceeded, "", "The spend counts as %s of a cap of %s, so nobody is admitted in this window; no meter confirms %s of it",
+			FormatDollars(budget.SpentDollars), FormatDollars(budget.CapDollars), FormatDollars(budget.EstimatedDollars))
 	}
 }
 

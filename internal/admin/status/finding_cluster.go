@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/nodestatus"
 	"kiwara.example/steer/internal/protocol/telemetry"
@@ -49,7 +48,7 @@ func (d *diagnosis) checkStandbys() {
 			unreported = append(unreported, pop.Name)
 		}
 	}
-	d.addForAll(Notice, kindStandbyMissing, "standby_pops", config.NoStandbyWarning, unassigned)
+	d.addForAll(Notice, kindStandbyMissing, "standby_pops", topology.NoStandbyWarning, unassigned)
 	d.addForAll(Warning, kindStandbyMissing, "reports", "PoPs report to their pop-agent but not to its standby, which therefore cannot take over", unreported)
 }
 

@@ -54,7 +54,7 @@ func TestProviderOutageIsNotReportedAsPeering(t *testing.T) {
 func TestPopsWithoutAWorkingStandbyAreReported(t *testing.T) {
 	deployment, err := config.Load("../../../deploy/example.yaml")
 	require.NoError(t, err)
-	if warnings := deployment.ListWarnings(); len(warnings) > 0 {
+	if warnings := topology.New(deployment).ListWarnings(); len(warnings) > 0 {
 		t.Errorf("the example has the warnings %q", warnings)
 	}
 	deployment.Nodes[slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Name == "pop-agent-1" })].StandbyPops = nil
@@ -62,10 +62,10 @@ func TestPopsWithoutAWorkingStandbyAreReported(t *testing.T) {
 	snapshot.Statuses = map[topology.NodeID]*message.NodeStatus{"pop-agent-1": {}, "pop-agent-2": {UnreportedStandbyPops: []uint32{0}}}
 	d := diagnosis{Snapshot: snapshot, cluster: snapshot.buildCluster(snapshot.sumEdges())}
 	d.checkStandbys()
-	expected := config.NoStandbyWarning + ": bravo-east, alpha-west"
+	expected := topology.NoStandbyWarning + ": bravo-east, alpha-west"
 	if len(d.findings) != 2 || d.findings[0].Text != expected || !strings.HasSuffix(d.findings[1].Text, ": alpha-east") ||
-		!slices.Equal(deployment.ListWarnings(), []string{expected}) {
-		t.Errorf("findings %+v and warnings %q, expected %q and a finding about alpha-east", d.findings, deployment.ListWarnings(), expected)
+		!slices.Equal(topology.New(deployment).ListWarnings(), []string{expected}) {
+		t.Errorf("findings %+v and warnings %q, expected %q and a finding about alpha-east", d.findings, topology.New(deployment).ListWarnings(), expected)
 	}
 }
 
@@ -124,15 +124,17 @@ func TestExceededCapIsReportedBeforeAndAfterwards(t *testing.T) {
 	for _, test := range []struct {
 		ledger          *message.LedgerStatus
 		forecastDollars float64
+		spentDollars    float64
 		expectedCount   int
 	}{
-		{&message.LedgerStatus{UncontrolledMicros: 1}, 9, 0},
-		{&message.LedgerStatus{UncontrolledMicros: 1}, 14, 1},
-		{&message.LedgerStatus{ExcessMicros: 1}, 0, 1},
+		{&message.LedgerStatus{UncontrolledMicros: 1}, 9, 0, 0},
+		{&message.LedgerStatus{UncontrolledMicros: 1}, 14, 0, 1},
+		{&message.LedgerStatus{ExcessMicros: 1}, 0, 0, 1},
+		{&message.LedgerStatus{}, 9, 11, 1},
 	} {
 		snapshot := newSnapshot(t)
 		snapshot.Statuses = map[topology.NodeID]*message.NodeStatus{"ledger-1": {Ledger: test.ledger}}
-		d := diagnosis{Snapshot: snapshot, cluster: &Cluster{Budget: Budget{Leader: "ledger-1", CapDollars: 10, ForecastDollars: test.forecastDollars}}}
+		d := diagnosis{Snapshot: snapshot, cluster: &Cluster{Budget: Budget{Leader: "ledger-1", CapDollars: 10, ForecastDollars: test.forecastDollars, SpentDollars: test.spentDollars}}}
 		d.checkExcessSpend()
 		if len(d.findings) != test.expectedCount {
 			t.Errorf("%v at a forecast of $%v: findings %+v, expected %d", test.ledger, test.forecastDollars, d.findings, test.expectedCount)

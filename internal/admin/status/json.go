@@ -13,7 +13,7 @@ var (
 	reportMembers      = []string{"capacity_kbps", "estimated_capacity_kbps", "load_kbps", "headroom", "level_kbps"}
 	shardMembers       = []string{"epoch", "batch_number", "events_per_second", "is_budget_confirmed"}
 	// outlookMembers have no last known value, unlike spent_dollars.
-	outlookMembers = []string{"estimated_dollars", "committed_dollars", "lowest_cap_dollars", "forecast_dollars", "level_kbps", "enforced_viewer_count", "manifest_viewer_count"}
+	outlookMembers = []string{"estimated_dollars", "committed_dollars", "overhead_dollars", "lowest_cap_dollars", "forecast_dollars", "level_kbps", "enforced_viewer_count", "manifest_viewer_count"}
 )
 
 // MarshalJSON omits the unknown figures, so that no client takes one for 0.

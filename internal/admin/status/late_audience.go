@@ -32,6 +32,14 @@ type LateAudience struct {
 	windowEnd clock.Millis
 }
 
+// CountLateViewers returns the passive players that only late logs show.
+func (c *Cluster) CountLateViewers() (count int64) {
+	for _, late := range c.LateAudiences {
+		count += late.ViewerCount
+	}
+	return count
+}
+
 func findMedian(sessions []*message.LoggedSession, getValue func(*message.LoggedSession) int64) int64 {
 	values := make([]int64, len(sessions))
 	for index, session := range sessions {
@@ -71,7 +79,7 @@ func newLateAudience(sessions []*message.LoggedSession, weight float64, segment 
 		SpanSeconds: clock.Millis(spanMs).Seconds(), ViewerCount: int64(math.Round(viewers)), SampleCount: len(sessions),
 		DeliveredKbps: numeric.DivideOrZero(8*byteCount, ratedMs), ErrorShare: errorCount / float64(len(sessions)),
 	}
-	if stateCount >= minReportingShare*float64(len(sessions)) {
+	if stateCount >= minCoverage*float64(len(sessions)) {
 		audience.StallShare = new(stallCount / stateCount)
 	}
 	return audience
@@ -90,7 +98,10 @@ func (m *Monitor) updateLateAudiences(s *Snapshot, cluster *Cluster) {
 			}
 		}
 	}
-	maps.DeleteFunc(m.lateAudiences, func(_ int, audience LateAudience) bool { return s.Now-audience.windowEnd > retention })
+	// The next delivery is due after the time that the last one covered. If it has no passive player, no edge sends a sample.
+	maps.DeleteFunc(m.lateAudiences, func(_ int, audience LateAudience) bool {
+		return (settledAt - audience.windowEnd - latelog.Window).Seconds() > audience.SpanSeconds
+	})
 	for provider := range samples {
 		if sessions, weight := samples[provider].ListSessions(); len(sessions) > 0 {
 			audience := newLateAudience(sessions, weight, clock.FromDuration(t.GetMainChannel().Player.SegmentDuration))

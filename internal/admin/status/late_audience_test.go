@@ -58,8 +58,8 @@ func TestLateLogsCountThePassivePlayers(t *testing.T) {
 		for _, id := range edges {
 			f.Statuses[id].Edge = nil
 		}
-		if audiences := f.advanceSeconds(int(retention.Seconds())).LateAudiences; len(audiences) > 0 {
-			t.Errorf("%+v: late audiences %+v long after the last line, expected none", test, audiences)
+		if audiences := f.advanceSeconds(int((max(test.interval, latelog.Window) + latelog.Window + 10*clock.Second).Seconds())).LateAudiences; len(audiences) > 0 {
+			t.Errorf("%+v: late audiences %+v after a missed delivery, expected none", test, audiences)
 		}
 	}
 }

@@ -77,17 +77,21 @@ func (e *ispEvidence) measureDeviation(provider int) (deviation, viewers float64
 }
 
 // computeTypicalShare returns the median troubled share of the links of isps to provider. Links with too few viewers are pooled,
-// or else a fault of a small region's largest ISPs would look typical.
+// and each counts once with its pool's share, or else a fault of a small region's largest ISPs would look typical.
 func computeTypicalShare(isps []*ispEvidence, provider int) float64 {
 	var shares []float64
 	var pool linkSample
+	pooledLinkCount := 0
 	for _, isp := range isps {
 		link := linkSample{float64(isp.LinkViewers[provider]), float64(isp.TroubledViewers[provider])}
 		if link.viewers >= minSampleViewers {
 			shares = append(shares, link.computeExcess())
-		} else if pool.add(link); pool.viewers >= minSampleViewers {
-			shares = append(shares, pool.computeExcess())
-			pool = linkSample{}
+		} else if link.viewers > 0 {
+			pooledLinkCount++
+			if pool.add(link); pool.viewers >= minSampleViewers {
+				shares = append(shares, slices.Repeat([]float64{pool.computeExcess()}, pooledLinkCount)...)
+				pool, pooledLinkCount = linkSample{}, 0
+			}
 		}
 	}
 	// A region with one ISP has no typical ISP to compare it with.

@@ -68,6 +68,7 @@ func (m *Monitor) Observe(snapshot *Snapshot) *Cluster {
 	}
 	m.updateLateAudiences(snapshot, cluster)
 	m.updateFindings(cluster, m.diagnose(snapshot, cluster))
+	cluster.Contracts = snapshot.buildContracts(cluster)
 	m.timeline = append(m.timeline[max(0, len(m.timeline)+1-int(retention/nodestatus.Interval)):], newSample(cluster))
 	return cluster
 }

@@ -58,7 +58,9 @@ func (d *diagnosis) checkPops(peakByPop map[int]*message.CapacityPeak) {
 			if finding != nil && finding.isMeasuredPopFault() {
 				d.checkSuspicion(pop, finding)
 			}
-			if finding != nil && finding.Severity != Notice || isStalling(pop.Audience) {
+			// A PoP that stays banned is not healthy, even if it had too few viewers to prove the cause.
+			isBanned := pop.IsFailing && d.cluster.Time.Sub(d.popTrends[pop.Name].workingAt) >= MinVolatileDuration
+			if finding != nil && finding.Severity != Notice || isStalling(pop.Audience) || isBanned {
 				pop.Health = PopDegraded
 			}
 		}
@@ -115,7 +117,13 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) *Fin
 		if pop.failingCount == 0 {
 			evidence = "too few requests have succeeded since its failure"
 		}
-		d.addWithMagnitude(1+pop.failingCount, severity, kindPopFailing, pop.Name, "%s reports to its pop-agent, but %s", pop.Name, evidence).
+		text := pop.Name + " reports to its pop-agent, but " + evidence
+		if isDeclared := pop.LoadKbps == nil; isDeclared && pop.failingCount == 0 {
+			text = pop.Name + " gets no viewers, because its probe_url fails or " + evidence
+		} else if isDeclared {
+			text = pop.Name + " gets no viewers, because " + evidence
+		}
+		d.addWithMagnitude(1+pop.failingCount, severity, kindPopFailing, pop.Name, "%s", text).
 			setMembers(failingHeadline, member)
 	case mayFail && d.isPartlyFailing(pop) && ofReported >= criticalCapacityRatio && !hasImpairedISP:
 		severity = Warning

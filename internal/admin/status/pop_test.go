@@ -36,11 +36,7 @@ func TestPopDiagnosis(t *testing.T) {
 	} {
 		f := newFixture(t)
 		for index, s := range steps {
-			counts := []*message.Headcount{{ViewerCount: int64(s.viewerCount), BitrateSumKbps: int64(1000 * s.viewerCount)}}
-			for _, edge := range f.Settings.Topology.ListNodes(config.RoleEdge) {
-				f.Statuses[edge].Edge = &message.EdgeStatus{}
-			}
-			f.getFirstStatus(config.RoleEdge).Edge = &message.EdgeStatus{Regions: counts, Pops: counts}
+			f.setPopAudience(&message.Headcount{ViewerCount: int64(s.viewerCount), BitrateSumKbps: int64(1000 * s.viewerCount)})
 			f.getFirstStatus(config.RolePopAgent).Pops = []*message.PopStatus{s.status}
 			s.status.CapacityKbps = 1_000_000
 			var cluster *Cluster
@@ -57,6 +53,46 @@ func TestPopDiagnosis(t *testing.T) {
 			if !slices.Equal(actual, s.expected) {
 				t.Errorf("%s, step %d: findings %q, expected %q", name, index, actual, s.expected)
 			}
+		}
+	}
+}
+
+// setPopAudience makes the first edge report counts as the audience of the first region and PoP, and the others report nobody.
+func (f *fixture) setPopAudience(counts *message.Headcount) {
+	for _, edge := range f.Settings.Topology.ListNodes(config.RoleEdge) {
+		f.Statuses[edge].Edge = &message.EdgeStatus{}
+	}
+	f.getFirstStatus(config.RoleEdge).Edge = &message.EdgeStatus{Regions: []*message.Headcount{counts}, Pops: []*message.Headcount{counts}}
+}
+
+func TestBannedPopOfASmallAudienceIsDegraded(t *testing.T) {
+	f := newFixture(t)
+	f.setPopAudience(&message.Headcount{ViewerCount: 5})
+	for _, step := range []struct {
+		seconds   int
+		isFailing bool
+		expected  PopHealth
+	}{{30, false, PopHealthy}, {10, true, PopHealthy}, {170, true, PopDegraded}, {1, false, PopHealthy}} {
+		var cluster *Cluster
+		for range step.seconds {
+			f.getFirstStatus(config.RolePopAgent).Pops = []*message.PopStatus{{ReportedAtMs: int64(f.Now), CapacityKbps: 1_000_000, Failing: step.isFailing}}
+			cluster = f.advanceSeconds(1)
+		}
+		if health := cluster.Pops[0].Health; health != step.expected {
+			t.Errorf("%+v: health %s", step, health)
+		}
+	}
+}
+
+func TestPassiveJoinersThatNoGateShowsAreNoDrop(t *testing.T) {
+	for passiveCount, expectedCount := range map[int64]int64{0: 60, 60: 0} {
+		f := newFixture(t)
+		f.Settings.Topology.Pops[0].Gate = ""
+		f.setPopAudience(&message.Headcount{ViewerCount: 200, PassiveCount: passiveCount})
+		f.advanceSeconds(30)
+		f.setPopAudience(&message.Headcount{ViewerCount: 140})
+		if missingCount := f.advanceSeconds(5).Audience.MissingCount; missingCount != expectedCount {
+			t.Errorf("%d viewers are missing after 60 fell silent, of whom %d were passive; expected %d", missingCount, passiveCount, expectedCount)
 		}
 	}
 }

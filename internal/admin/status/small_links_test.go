@@ -107,3 +107,14 @@ func TestLastMileEndsWhenItsRateReturns(t *testing.T) {
 		t.Errorf("finding %+v, expected it resolved at %v", finding, repairedAt)
 	}
 }
+
+func TestLastMileOfTheLargestISPsOfASmallRegionIsNotCongestion(t *testing.T) {
+	f := newFixture(t)
+	impaired := [][4]uint32{{7, 28, 5, 15}, {6, 10, 4, 5}, {0, 8, 0, 3}}
+	f.setLinks(append(impaired, slices.Repeat([][4]uint32{{2, 2, 0, 0}}, 6)...)...)
+	shard := f.getFirstStatus(config.RoleController).Shards[0]
+	shard.Links = shard.Links[:9]
+	if cluster := f.advanceSeconds(10); len(listFindings(cluster, kindPeering)) > 0 || len(listFindings(cluster, kindLastMile)) != 1 {
+		t.Errorf("findings %+v, expected one of the last mile", cluster.Findings)
+	}
+}

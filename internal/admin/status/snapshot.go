@@ -30,6 +30,8 @@ type Snapshot struct {
 	Statuses map[topology.NodeID]*message.NodeStatus
 	// Spend is the settled spend of the current budget window, or nil if there is none yet.
 	Spend *message.WindowSpend
+	// MayBeSuperseded is Cluster.MayBeSuperseded.
+	MayBeSuperseded bool
 }
 
 // getLiveStatus returns nil for a silent node.
@@ -51,12 +53,13 @@ func (s *Snapshot) findNewestFreeze() (newest *message.Freeze) {
 
 // audienceTotals is the sum over the live edges.
 type audienceTotals struct {
-	all, steered, unsteered message.Headcount
-	regions, pops, cohorts  HeadcountByKey
-	isps, shards            HeadcountByKey
-	movesPerSecond          map[[2]uint32]float64
-	waitingCount            int64
-	isPartial               bool
+	all                    message.Headcount
+	arms                   []*message.ArmSamples
+	regions, pops, cohorts HeadcountByKey
+	isps, shards           HeadcountByKey
+	movesPerSecond         map[[2]uint32]float64
+	waitingCount           int64
+	isPartial              bool
 }
 
 // HeadcountByKey sums the headcounts of regions, PoPs or cohorts.
@@ -100,8 +103,11 @@ func (s *Snapshot) sumEdges() *audienceTotals {
 	for _, id := range s.Settings.Topology.ListNodes(config.RoleEdge) {
 		edge := s.getLiveStatus(id).GetEdge()
 		totals.isPartial = totals.isPartial || edge == nil || edge.IsRecounting || edge.IsStarting
-		totals.steered.Add(edge.GetSteered())
-		totals.unsteered.Add(edge.GetUnsteered())
+		totals.all.Add(edge.GetSteered())
+		totals.all.Add(edge.GetUnsteered())
+		if edge.GetArms() != nil {
+			totals.arms = append(totals.arms, edge.Arms)
+		}
 		totals.regions.AddAll(edge.GetRegions())
 		totals.pops.AddAll(edge.GetPops())
 		totals.isps.AddAll(edge.GetIsps())
@@ -112,8 +118,6 @@ func (s *Snapshot) sumEdges() *audienceTotals {
 			totals.movesPerSecond[[2]uint32{move.FromPop, move.ToPop}] += numeric.DivideOrZero(1000*move.Count, edge.IntervalMs)
 		}
 	}
-	totals.all.Add(&totals.steered)
-	totals.all.Add(&totals.unsteered)
 	// A joiner without a path is neither steered nor unsteered.
 	for _, region := range totals.regions {
 		totals.all.RefusedCount += region.RefusedCount
@@ -127,7 +131,7 @@ func (s *Snapshot) buildCluster(totals *audienceTotals) *Cluster {
 	t := s.Settings.Topology
 	cluster := &Cluster{
 		Time: s.Now.Time(), Source: string(s.Self), SettingsVersion: s.Settings.Version, Freeze: NewFreeze(s.findNewestFreeze()),
-		Mode: t.Deployment.Steering.Mode, CanaryShare: t.Deployment.Steering.CanaryShare,
+		MayBeSuperseded: s.MayBeSuperseded, Mode: t.Deployment.Steering.Mode, CanaryShare: t.Deployment.Steering.CanaryShare,
 		Audience: NewAudience(&totals.all), IsPartial: totals.isPartial, WaitingCount: totals.waitingCount,
 		Budget: s.buildBudget(money.Rate(totals.all.SpendRate)), Pops: s.buildPops(totals.pops),
 		WorstCohorts: totals.cohorts.ListCohorts(t, maxListedCount, s.measureCoverage), Moves: []Move{}, Overrides: ListOverrides(s.Now, s.Settings),
@@ -220,6 +224,7 @@ func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
 		CapDollars: limit.Dollars(), TargetDollars: target.Dollars(), NextCapDollars: nextLimit.Dollars(),
 		SpentDollars: spent.Dollars(), CommittedDollars: committed.Dollars(), IsCapPending: ledger.GetIsCapPending(),
 		EstimatedDollars: min(spent, money.Micros(ledger.GetEstimatedMicros())+s.computeFinalEstimate(window)).Dollars(),
+		OverheadDollars:  money.Micros(ledger.GetOverheadMicros()).Dollars(),
 		LowestCapDollars: money.Micros(ledger.GetLowestCapMicros()).Dollars(), TargetKbps: ledger.GetTargetKbps(),
 		EnforcedViewerCount: ledger.GetEnforcedViewerCount(), ManifestViewerCount: ledger.GetManifestViewerCount(),
 		// Without a leader's forecast, the current rate is extrapolated.
@@ -240,6 +245,7 @@ func (s *Snapshot) buildPops(audiences HeadcountByKey) []Pop {
 			IsDrained: configured.Retired || slices.ContainsFunc(s.Settings.Overrides, isDrainOfPop), isRetired: configured.Retired,
 		}
 	}
+	s.fillUsageTimes(pops)
 	for _, agent := range t.ListNodes(config.RolePopAgent) {
 		for _, reported := range s.getLiveStatus(agent).GetPops() {
 			if int(reported.Pop) >= len(pops) || toTime(reported.ReportedAtMs).Before(pops[reported.Pop].ReportedAt) {
@@ -268,6 +274,23 @@ func (s *Snapshot) buildPops(audiences HeadcountByKey) []Pop {
 		}
 	}
 	return pops
+}
+
+// fillUsageTimes sets the newest log line and meter reading of each of pops.
+func (s *Snapshot) fillUsageTimes(pops []Pop) {
+	for id := range s.Statuses {
+		live := s.getLiveStatus(id)
+		for pop, atMs := range live.GetEdge().GetLoggedAtMs() {
+			if pop < len(pops) && toTime(atMs).After(pops[pop].LoggedAt) {
+				pops[pop].LoggedAt = toTime(atMs)
+			}
+		}
+		for _, reported := range live.GetPops() {
+			if int(reported.Pop) < len(pops) && toTime(reported.MeteredAtMs).After(pops[reported.Pop].MeteredAt) {
+				pops[reported.Pop].MeteredAt, pops[reported.Pop].CumulativeBytes = toTime(reported.MeteredAtMs), reported.CumulativeBytes
+			}
+		}
+	}
 }
 
 func (s *Snapshot) buildNodes() []Node {

@@ -23,6 +23,8 @@ const (
 
 // trend holds the moving averages of one PoP or region.
 type trend struct {
+	// workingAt is the last time at which the PoP was not failing, or that of the first view.
+	workingAt   time.Time
 	viewerCount float64
 	hasAudience bool
 	// isSurging is set while many viewers are new. They all fill their buffers at once, on cold connections, so their
@@ -77,6 +79,9 @@ func (t *trend) recordHealth(now time.Time, pop *Pop) {
 func (t *trend) recordRequests(now time.Time, pop *Pop) {
 	t.failingCount += requestGain * (pop.failingCount - t.failingCount)
 	t.progressCount += requestGain * (pop.progressCount - t.progressCount)
+	if !pop.IsFailing || t.workingAt.IsZero() {
+		t.workingAt = now
+	}
 	t.elevatedSince = cmp.Or(t.elevatedSince, now)
 	if t.computeFailingShare() < elevatedFailingShare || t.failingCount < minFailingPerSecond/8 {
 		t.elevatedSince = time.Time{}

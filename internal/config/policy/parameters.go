@@ -61,7 +61,7 @@ type Ceilings struct {
 	ModuleUsualShare, OtherUsualShare float64
 	// GatedRatio and FixedRatio are the target bitrates of the gated and the fixed class, relative to the module class.
 	GatedRatio, FixedRatio float64
-	// ManifestRatio is the top of a manifest that no gate backs up, relative to the steady target.
+	// ManifestRatio is the top of a manifest on a congested PoP without a gate, relative to the steady target.
 	ManifestRatio float64
 	// Hysteresis is the relative change of a target bitrate within which a session keeps its rung.
 	Hysteresis float64

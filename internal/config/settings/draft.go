@@ -54,7 +54,7 @@ func NewDraft(base *Settings, now clock.Millis, author, reason string) (*Draft, 
 	}
 	d := &Draft{base: base, ranks: base.decodeFieldRanks(), next: &message.Settings{
 		Version: base.Version + 1, ChangedAtMs: int64(now), Author: author, Reason: reason,
-		FileCap: base.encoded.GetFileCap(), FileSteering: base.encoded.GetFileSteering(),
+		FileCap: base.encoded.GetFileCap(), FileSteering: base.encoded.GetFileSteering(), Generation: base.encoded.GetGeneration(),
 		Revision: &message.Revision{HistoryId: base.GetRevision().HistoryId, Rank: max(int64(now), base.GetRevision().Rank+1)},
 	}}
 	for _, override := range base.Overrides {

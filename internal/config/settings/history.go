@@ -65,6 +65,7 @@ func appendVersion(versions []*message.Settings, next *message.Settings) []*mess
 			all[index].FieldChanges = nil
 			all[index].RemovedLedgers = nil
 			all[index].FormerHosts = nil
+			all[index].Generation = nil
 			all[index].FormerPrices = nil
 		}
 	}

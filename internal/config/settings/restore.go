@@ -56,23 +56,28 @@ func (d *Draft) ChangesOnlyNodes() (bool, error) {
 	return err == nil && len(differences) == 0 && len(d.overrideFields) == 0, err
 }
 
-// BuildRestored returns the version that follows s, the last one in a backup. It has the nodes of file, and the entries
+// BuildRestored returns the version that follows s, the last one in a backup, and starts a generation. It has the nodes of file, and the entries
 // that file appends to the lists, since their identifiers may be in use. Its number is the Unix time in seconds, so that
 // it reaches even a node that cannot name its own number, because it lacks the ledger's new addresses.
 func (s *Settings) BuildRestored(file *config.Deployment, now clock.Millis) (*message.Settings, error) {
 	reason := fmt.Sprintf("restored from a backup of version %d", s.Version)
-	return s.buildCopy(NewInitial(file), max(s.Version+1, uint64(now/clock.Second)), now, reason)
+	placement := NewInitial(file)
+	generation := &message.Generation{Number: max(s.Version+1, uint64(now/clock.Second))}
+	for _, id := range placement.Topology.ListNodes(config.RoleLedger) {
+		generation.Ledgers = append(generation.Ledgers, string(id))
+	}
+	return s.buildCopy(placement, generation, generation.Number, now, reason)
 }
 
 // BuildReissued returns the content of s as a version that supersedes lostVersion, which a node has and the ledger lacks.
 func (s *Settings) BuildReissued(lostVersion uint64, now clock.Millis) (*message.Settings, error) {
-	return s.buildCopy(s, lostVersion+1, now, fmt.Sprintf("replaces a version %d that a node had and the ledger lacks", lostVersion))
+	return s.buildCopy(s, s.encoded.GetGeneration(), lostVersion+1, now, fmt.Sprintf("replaces a version %d that a node had and the ledger lacks", lostVersion))
 }
 
 // BuildMerged returns what a node with s installs in place of restored, which has a higher number but lacks the revision
 // of s. The node thus reaches the ledger's new addresses, and obeys s until the ledger has recovered it.
 func (s *Settings) BuildMerged(restored *Settings) (*message.Settings, error) {
-	return s.buildCopy(restored, restored.Version, clock.Millis(restored.encoded.ChangedAtMs), restored.encoded.Reason)
+	return s.buildCopy(restored, restored.encoded.Generation, restored.Version, clock.Millis(restored.encoded.ChangedAtMs), restored.encoded.Reason)
 }
 
 // BuildRecovered returns the version that follows s, with the content of held, which the log has lost. backup is nil unless
@@ -86,7 +91,7 @@ func (s *Settings) BuildRecovered(held, backup *Settings, now clock.Millis) (*me
 		continued = *backup.Topology.Deployment
 		continued.Nodes = nil
 	}
-	encoded, err := held.buildCopy(placement, max(s.Version, held.Version)+1, now, "recovered from a node that had kept changes that the ledger's log lacks")
+	encoded, err := held.buildCopy(placement, s.encoded.GetGeneration(), max(s.Version, held.Version)+1, now, "recovered from a node that had kept changes that the ledger's log lacks")
 	if err != nil {
 		return nil, err
 	}
@@ -140,13 +145,14 @@ func (s *Settings) listChanges(previous *Settings) (changes []string, err error)
 	return changes, err
 }
 
-// buildCopy returns the revision of s under the number version, with the nodes and the appended entries of placement.
-func (s *Settings) buildCopy(placement *Settings, version uint64, now clock.Millis, reason string) (*message.Settings, error) {
+// buildCopy returns the revision of s as version of generation, with the nodes and the appended entries of placement.
+func (s *Settings) buildCopy(placement *Settings, generation *message.Generation, version uint64, now clock.Millis, reason string) (*message.Settings, error) {
 	draft, err := NewDraft(s, now, systemAuthor, reason)
 	if err != nil {
 		return nil, err
 	}
 	draft.next.Version = version
+	draft.next.Generation = generation
 	draft.next.PreviousVersion = s.Version
 	draft.next.Revision = s.GetRevision()
 	copied := draft.Deployment

@@ -51,6 +51,9 @@ func (a *ActiveAgent) Accept(agent NodeID, reportedAt clock.Millis) bool {
 	return true
 }
 
+// Select makes agent the active one, because it has inherited the PoP.
+func (a *ActiveAgent) Select(agent NodeID) { a.id = agent }
+
 // Is reports whether agent gave the last accepted answer for pop, or is its primary if there was none.
 func (a *ActiveAgent) Is(pop *Pop, agent NodeID) bool {
 	return agent == a.id || a.id == "" && agent == pop.Agent

@@ -7,5 +7,5 @@ func (t *Topology) IsFallback(pop PopID) bool {
 
 // IsFloorPaid reports whether the floor of a session on paidPop pays for pop, which its region uses.
 func (t *Topology) IsFloorPaid(paidPop, pop PopID) bool {
-	return t.IsFallback(pop) || t.Pops[pop].Price <= t.Pops[paidPop].Price
+	return t.IsFallback(pop) || t.Pops[pop].Price <= t.Pops[paidPop].Price && t.Pops[pop].RequestPrice <= t.Pops[paidPop].RequestPrice
 }

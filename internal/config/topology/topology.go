@@ -62,13 +62,16 @@ type Region struct {
 type Pop struct {
 	Name string
 	// Provider indexes Deployment.Providers.
-	Provider int
-	Region   RegionID
-	Premium  bool
-	Price    money.Price
-	Gate     config.Gate
+	Provider     int
+	Region       RegionID
+	Premium      bool
+	Price        money.Price
+	RequestPrice money.RequestPrice
+	Gate         config.Gate
 	// HasSharedPlaylists means that a player without the module gets the playlists of its ceiling group.
 	HasSharedPlaylists bool
+	// MaxKbps is the PoP's part of its provider's maximum rate, or 0 for no limit.
+	MaxKbps float64
 	// IsDeclared means that the deployment file has the PoP's capacity and headroom, so it reports at most its meter.
 	IsDeclared bool
 	// Agent is the PoP's pop-agent. StandbyAgent gets the same reports, and is empty if the PoP has none.
@@ -127,6 +130,7 @@ func New(deployment *config.Deployment) *Topology {
 		t.regionByName[region.Name] = RegionID(index)
 	}
 	t.indexPops()
+	t.divideMaxRates()
 	t.indexNodes()
 	t.placeShards()
 	t.placeAggregators()
@@ -144,6 +148,7 @@ func (t *Topology) indexPops() {
 			Name: pop.Name, Provider: provider, Region: t.regionByName[pop.Region],
 			Premium: providers[provider].Tier == config.TierPremium, Price: price, Gate: providers[provider].Gate,
 			IsDeclared: pop.CapacityKbps > 0, HasSharedPlaylists: providers[provider].SharedPlaylists,
+			RequestPrice: GetRequestPrice(&providers[provider].Contract),
 		})
 		t.LowestPrice = min(t.LowestPrice, price)
 		t.popByName[pop.Name] = PopID(index)

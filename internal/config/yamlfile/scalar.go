@@ -57,6 +57,12 @@ func (d *Document) normalizeNode(node *yaml.Node, path string, target reflect.Ty
 	return nil
 }
 
+// isNumberFragment reports whether the key at index of mapping is what follows the comma of a value such as 2,000 or 0,02.
+func isNumberFragment(mapping *yaml.Node, index int) bool {
+	key := mapping.Content[index].Value
+	return mapping.Style&yaml.FlowStyle != 0 && index > 0 && key != "" && strings.Trim(key, "0123456789.") == ""
+}
+
 func (d *Document) normalizeMapping(node *yaml.Node, path string, target reflect.Type) error {
 	lineByKey := map[string]int{}
 	for index := 0; index < len(node.Content); index += 2 {
@@ -66,6 +72,10 @@ func (d *Document) normalizeMapping(node *yaml.Node, path string, target reflect
 			if err := d.normalizeNode(key, keyPath, target.Key()); err != nil {
 				return err
 			}
+		}
+		if isNumberFragment(node, index) && target.Kind() == reflect.Struct {
+			return d.locateError(key.Line, FieldError{strings.TrimPrefix(path+"."+node.Content[index-2].Value, "."),
+				"a comma ends the number; expected no separator of thousands, and a point before the decimals"})
 		}
 		if line, isDuplicate := lineByKey[key.Value]; isDuplicate {
 			return d.locateError(key.Line, FieldError{keyPath, fmt.Sprintf("already defined at line %d", line)})

@@ -43,7 +43,7 @@ func (s *shardState) buildSpendBid() *message.SpendBid {
 	last := int(math.Ceil(topology.FindGridPosition(max(tiers[len(tiers)-1].priceRatio, 2) * s.topKbps)))
 	var spendKbps float64
 	for point := int(topology.FindGridPosition(s.lowestKbps)); point <= last; point++ {
-		var meanKbps float64
+		meanKbps := s.sumFeeKbps()
 		for _, sizeFactor := range sizeFactors {
 			meanKbps += weight * s.predictSpend(tiers, topology.GetGridKbps(point), sizeFactor)
 		}

@@ -1,11 +1,9 @@
 package planner
 
 import (
-	"cmp"
 	"math"
 
 	"kiwara.example/steer/internal/config/policy"
-	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/telemetry"
@@ -39,37 +37,18 @@ func (s *shardState) buildFigures() *message.PlanFigures {
 		}
 	}
 	for index := range s.paths {
-		if p := &s.paths[index]; p.isLocal || telemetry.CountViewers(p.share.GetAudience()) > 0 {
+		if p := &s.paths[index]; p.isLocal || p.contractCost > 0 || telemetry.CountViewers(p.share.GetAudience()) > 0 {
 			figures.Pops = append(figures.Pops, s.buildPopFigures(p))
 		}
 	}
 	return figures
 }
 
-// findSteadyKbps returns PopFigures.SteadyKbps. A target ends where it limits nobody, so it does not show how much capacity is spare.
-func (s *shardState) findSteadyKbps(p *path) float64 {
-	// unannouncedGrowth is the growth of the audience that is assumed in a region without expected_viewers.
-	const unannouncedGrowth = 4
-	if topology.FindGridPosition(p.steadyKbps) < p.demand.topPosition-1 {
-		return p.steadyKbps
-	}
-	var capacityKbps, viewerCount float64
-	for index := range s.paths {
-		if other := &s.paths[index]; other.isLocal && !other.isPremium && !other.isFailing() {
-			capacityKbps += float64(other.share.GetCapacityKbps())
-			viewerCount += telemetry.CountViewers(other.share.GetAudience())
-		}
-	}
-	expectedCount := float64(s.topology.Deployment.Regions[s.topology.Shards[s.id].Region].ExpectedViewers)
-	forecastCount := max(1, viewerCount, cmp.Or(expectedCount, unannouncedGrowth*viewerCount))
-	return max(p.steadyKbps, min(admittingUtilization*capacityKbps/forecastCount, p.budgetKbps, math.MaxUint16))
-}
-
 func (s *shardState) buildPopFigures(p *path) *message.PopFigures {
 	counts := p.share.GetAudience()
 	figures := &message.PopFigures{
 		Pop: uint32(p.pop), State: message.PopState_POP_STATE_UNREPORTED,
-		TargetKbps: roundToUint32(p.plan.targetKbps), SteadyKbps: roundToUint32(s.findSteadyKbps(p)),
+		TargetKbps: roundToUint32(p.plan.targetKbps), SteadyKbps: roundToUint32(p.steadyKbps),
 		CongestionPrice: roundToUint32(1000 * lease.CostScale * p.plan.congestionPrice),
 		ModuleCost:      roundToUint32(lease.CostScale * p.plan.moduleCost),
 		OtherCost:       roundToUint32(lease.CostScale * p.plan.otherCost),

@@ -14,7 +14,7 @@ func (s *shardState) listGroupCeilings() []float64 {
 	encoding := s.topology.GetMainChannel().Encoding
 	for index := range s.paths {
 		p := &s.paths[index]
-		meanKbps := groupSpendShare*s.ViewerKbps/p.priceRatio/(1+encoding.OverheadRatio) - float64(encoding.AudioKbps+encoding.ReloadKbps)
+		meanKbps := (groupSpendShare*s.ViewerKbps-p.feeKbps)/p.priceRatio/(1+encoding.OverheadRatio) - float64(encoding.AudioKbps+encoding.ReloadKbps)
 		ceilings[p.pop] = s.demand.findTarget(meanKbps)
 	}
 	return ceilings

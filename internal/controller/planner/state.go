@@ -25,6 +25,8 @@ type path struct {
 	isLocal, isPremium bool
 	// priceRatio is the price divided by the lowest price.
 	priceRatio float64
+	// feeKbps is the bitrate, at the lowest price, that costs as much as a viewer's requests.
+	feeKbps float64
 
 	// share is nil if the pop-agent is unreachable.
 	share  *message.CapacityShare
@@ -39,6 +41,8 @@ type path struct {
 	previousKbps float64
 	// shareLimitCost applies while the provider has more than its share limit of the shard's viewers.
 	shareLimitCost float64
+	// contractCost is the part of the plan's costs that is due to the providers' contracts.
+	contractCost float64
 }
 
 // isFailing includes a PoP whose recovery is unknown: a shard that plans has viewers who measure, and its edges test that PoP.
@@ -121,7 +125,8 @@ func newShardState(s *settings.Settings, id topology.ShardID, parameters *policy
 		state.paths = append(state.paths, path{
 			pop: pop, regionIndex: index, provider: t.Pops[pop].Provider, isLocal: t.Pops[pop].Region == shard.Region,
 			isPremium: t.Pops[pop].Premium, priceRatio: float64(t.Pops[pop].Price) / float64(t.LowestPrice),
-			rank: lease.RankFallback(t, shard.Region, pop),
+			rank:    lease.RankFallback(t, shard.Region, pop),
+			feeKbps: float64(t.GetMainChannel().ComputeFeeRate(t.Pops[pop].RequestPrice)) / float64(t.LowestPrice),
 		})
 	}
 	slices.SortStableFunc(state.paths, func(a, b path) int { return a.rank - b.rank })

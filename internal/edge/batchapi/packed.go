@@ -1,5 +1,3 @@
-// Package batchapi is the HTTP interface, server and client, through which a trusted relay sends an edge the reports of
-// many players in one batch.
 package batchapi
 
 import (

@@ -130,6 +130,9 @@ func (d *Dispatcher) selectStayRung(c *decision) int {
 		return rung
 	case report.Flags&player.Starting != 0 && (f.rateKbps == 0 || !c.isReversible), !c.isReversible && !isBufferShort:
 		return rung
+	case !c.Fresh && c.isPathFailing:
+		// No rung plays on this path, and the session would keep a cut on the next.
+		return rung
 	case c.isPathFailing || c.isStalling() || c.IsReview && c.isCutWhenOverdue() && c.session.reportedAt.GetAge(c.now) >= d.getUnreachableAge(c):
 		// The next request follows a timeout or an outage of the last mile, with almost no buffer.
 		return 0

@@ -2,8 +2,17 @@ package dispatch
 
 import (
 	"cmp"
+	"math"
 
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+const (
+	// reachMemory outlasts an incident, since a manifest does.
+	reachMemory = 15 * clock.Minute
+	// priorReachMs outweighs the first few sessions.
+	priorReachMs = 60_000.0
 )
 
 // channelModel is what the dispatcher knows of one channel. Times are in ms and sizes in bits, so size / time is kbit/s.
@@ -16,6 +25,8 @@ type channelModel struct {
 	// sizeFactor is the size of the newest segments divided by their nominal size.
 	sizeFactor float32
 	sizes      sizeSamples
+	// reachMs has, for each rung, the recent viewer time of the sessions whose devices and lines reach it and no higher one.
+	reachMs []float64
 }
 
 func (m *channelModel) configure(channel *topology.Channel) {
@@ -27,6 +38,44 @@ func (m *channelModel) configure(channel *topology.Channel) {
 		requestBufferMs: float32(max(profile.MaxBuffer-profile.SegmentDuration, profile.SegmentDuration/2).Milliseconds()),
 		audioKbps:       float32(channel.Encoding.AudioKbps),
 		sizeFactor:      cmp.Or(m.sizeFactor, 1),
+		reachMs:         make([]float64, len(channel.Ladder)),
+	}
+}
+
+// findTopKbps returns the top of the manifests under which the sessions play meanKbps.
+func (m *channelModel) findTopKbps(meanKbps float32) uint32 {
+	// Without measurements, all sessions are assumed to reach the highest rung.
+	totalMs := priorReachMs
+	for _, viewerMs := range m.reachMs {
+		totalMs += viewerMs
+	}
+	limitedMs, restKbps := totalMs, float64(meanKbps)-float64(m.ladder[0])
+	for rung, viewerMs := range m.reachMs[:len(m.ladder)-1] {
+		limitedMs -= viewerMs
+		stepKbps := float64(m.ladder[rung+1]-m.ladder[rung]) * limitedMs / totalMs
+		if restKbps < stepKbps {
+			return m.ladder[rung] + uint32(max(0, restKbps)*totalMs/limitedMs)
+		}
+		restKbps -= stepKbps
+	}
+	return m.ladder[len(m.ladder)-1]
+}
+
+// predictMeanKbps is the inverse of findTopKbps.
+func (m *channelModel) predictMeanKbps(topKbps uint32) float32 {
+	totalMs, sum := priorReachMs, priorReachMs*float64(topKbps)
+	for rung, viewerMs := range m.reachMs {
+		totalMs += viewerMs
+		sum += viewerMs * float64(min(m.ladder[rung], topKbps))
+	}
+	return float32(sum / totalMs)
+}
+
+// decayReach follows the passing of elapsed.
+func (m *channelModel) decayReach(elapsed clock.Millis) {
+	retention := math.Exp(-float64(elapsed) / float64(reachMemory))
+	for rung := range m.reachMs {
+		m.reachMs[rung] *= retention
 	}
 }
 

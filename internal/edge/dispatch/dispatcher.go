@@ -22,6 +22,8 @@ type Tokens interface {
 	GetMaxArrivalKbps(topology.PopID) uint32
 	// GetSpareCount returns the PoP's headroom that no edge has spent.
 	GetSpareCount(topology.PopID) int64
+	// IsExhausted reports whether the sessions that already wait for the PoP would use that up.
+	IsExhausted(topology.PopID) bool
 	// GetSpareKbps returns the same in kbit/s, or a negative value if the PoP has no such limit.
 	GetSpareKbps(topology.PopID) int64
 	// RecordShortage notes that a session would have used a token of the PoP.
@@ -115,6 +117,7 @@ type regionView struct {
 	blockedAt     clock.Millis
 	hasFailingPop bool
 	surge         surge
+	turnover      turnover
 }
 
 type ispView struct {
@@ -189,16 +192,22 @@ func (d *Dispatcher) Tick(now clock.Millis) {
 	if elapsedSlotCount <= 0 {
 		return
 	}
+	elapsed := clock.Millis(elapsedSlotCount) * slotLength
 	previousSecond := d.getSecond()
 	d.slotNumber = now / slotLength
 	d.updateSizeFactors(now)
+	for index := range d.channels {
+		d.channels[index].decayReach(elapsed)
+	}
 	for index := range d.regions {
 		d.regions[index].hasFailingPop = false
 		d.regions[index].surge.startSlot()
+		d.regions[index].turnover.advance(elapsed)
 	}
 	for _, pop := range d.usedPops {
 		view := &d.pops[pop]
 		view.audience.expire(previousSecond, d.getSecond())
+		d.advanceUnseen(view, elapsed)
 		view.rotate(elapsedSlotCount)
 		view.summarize(now, d.sizeFactor)
 		view.diagnose(now, d.canRetest(now))

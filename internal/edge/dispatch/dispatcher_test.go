@@ -45,6 +45,8 @@ func (f *fakeTokens) GetSpareCount(pop topology.PopID) int64 {
 	return 100
 }
 
+func (f *fakeTokens) IsExhausted(pop topology.PopID) bool { return f.lacksHeadroom[pop] }
+
 func (f *fakeTokens) GetSpareKbps(topology.PopID) int64 { return cmp.Or(f.spareKbps, -1) }
 func (f *fakeTokens) RecordShortage(pop topology.PopID) { f.shortageCounts[pop]++ }
 

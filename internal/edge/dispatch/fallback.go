@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -13,14 +14,19 @@ import (
 
 // These factors on a PoP's weight rank the fallbacks. Each outweighs the ones before it.
 const (
-	remoteFallbackFactor       = 1e-3
-	sameProviderFallbackFactor = 1e-6
-	impairedFallbackFactor     = 1e-12
-	failingFallbackFactor      = 1e-24
+	listedProviderFallbackFactor   = 1e-2
+	otherRegionFallbackFactor      = 1e-4
+	previousProviderFallbackFactor = 1e-8
+	impairedFallbackFactor         = 1e-16
+	failingFallbackFactor          = 1e-32
 )
 
-// ListFallbacks returns first and then the session's fallbacks. Players take a fallback without asking, so a premium PoP
-// is never one. Each is drawn in proportion to its capacity, with which its headroom scales, so that a failing PoP's
+// remoteFallbackIndex is the position in the pathways that prefers a neighboring region. The local PoPs of all providers may share
+// a site, and a player that has found two of them dead has no buffer for a third.
+const remoteFallbackIndex = 2
+
+// ListFallbacks returns first and then the session's fallbacks. Players take a fallback without asking, so all are
+// standard PoPs. Each is drawn in proportion to its capacity, with which its headroom scales, so that a failing PoP's
 // viewers spread over the others. The draws depend only on session, which keeps the list stable between polls. The
 // result is never empty. current may be nil. Unless allowsUngated is set, all fallbacks have a gate.
 func (d *Dispatcher) ListFallbacks(now clock.Millis, session uint64, cohort topology.CohortID, current *message.Lease, first topology.PopID, allowsUngated bool) player.Pathways {
@@ -28,25 +34,47 @@ func (d *Dispatcher) ListFallbacks(now clock.Millis, session uint64, cohort topo
 	pathways.Add(first)
 	candidates := d.settings.Topology.Regions[cohort.Region()].Pops
 	d.weighFallbacks(now, cohort, current, allowsUngated)
-	previousProvider := -1
 	if first != topology.NoPop {
 		d.fallbackWeights[first] = 0
-		previousProvider = d.pops[first].Provider
 	}
 	random := rand.NewPCG(session, session)
 	for len(pathways.List()) < player.MaxPathwayCount {
-		pop := d.drawFallback(candidates, previousProvider, float64(convertToUniform(random.Uint64())))
+		pop := d.drawFallback(cohort.Region(), pathways.List(), float64(convertToUniform(random.Uint64())))
 		if pop == topology.NoPop {
 			break
 		}
 		pathways.Add(pop)
 		d.fallbackWeights[pop] = 0
-		previousProvider = d.pops[pop].Provider
 	}
 	if len(pathways.List()) == 0 {
 		pathways.Add(candidates[session%uint64(len(candidates))])
 	}
 	return pathways
+}
+
+// AddPremiumFallback returns pathways with a local premium PoP whose gate holds an arrival until an edge has paid for it. That comes
+// last, or before the first fallback that is known not to work.
+func (d *Dispatcher) AddPremiumFallback(now clock.Millis, session uint64, cohort topology.CohortID, pathways player.Pathways) player.Pathways {
+	listed := pathways.List()
+	for _, pop := range d.settings.Topology.Regions[cohort.Region()].Pops {
+		view := &d.pops[pop]
+		d.fallbackWeights[pop] = 0
+		if view.Premium && view.Gate != "" && view.Region == cohort.Region() && !d.isPathAtFault(now, cohort, pop) && d.settings.IsPopAllowed(now, cohort, pop) {
+			d.fallbackWeights[pop] = view.roundedCapacity
+		}
+	}
+	premium := d.drawFallback(cohort.Region(), nil, float64(convertToUniform(rand.NewPCG(session, 0).Uint64())))
+	index := 1
+	for index < min(len(listed), player.MaxPathwayCount-1) && !d.isPathAtFault(now, cohort, listed[index]) {
+		index++
+	}
+	var extended player.Pathways
+	for _, pops := range [...][]topology.PopID{listed[:index], {premium}, listed[index:]} {
+		for _, pop := range pops {
+			extended.Add(pop)
+		}
+	}
+	return extended
 }
 
 // RemoveClosedGates returns pathways without the fallbacks whose admission gate has no headroom now. Such a gate would
@@ -75,11 +103,6 @@ func (d *Dispatcher) isGateClosed(pop topology.PopID) bool {
 
 // weighFallbacks sets d.fallbackWeights for the PoPs of the cohort's region.
 func (d *Dispatcher) weighFallbacks(now clock.Millis, cohort topology.CohortID, current *message.Lease, allowsUngated bool) {
-	// A cohort of another edge has no links here.
-	var links []link
-	if isps := d.regions[cohort.Region()].isps; cohort.ISP() < len(isps) {
-		links = isps[cohort.ISP()].links
-	}
 	for _, pop := range d.settings.Topology.Regions[cohort.Region()].Pops {
 		view := &d.pops[pop]
 		weight := view.roundedCapacity
@@ -88,11 +111,8 @@ func (d *Dispatcher) weighFallbacks(now clock.Millis, cohort topology.CohortID, 
 			weight = 0
 		case view.isFailing:
 			weight *= failingFallbackFactor
-		case links != nil && links[view.Provider].isImpaired(now):
+		case d.isPathAtFault(now, cohort, pop):
 			weight *= impairedFallbackFactor
-		}
-		if view.Region != cohort.Region() {
-			weight *= remoteFallbackFactor
 		}
 		d.fallbackWeights[pop] = weight
 	}
@@ -103,14 +123,25 @@ func (d *Dispatcher) weighFallbacks(now clock.Millis, cohort topology.CohortID, 
 	}
 }
 
-// drawFallback returns the candidate at the share uniform of the summed weights, or topology.NoPop if none has a weight.
-func (d *Dispatcher) drawFallback(candidates []topology.PopID, avoidedProvider int, uniform float64) topology.PopID {
+// drawFallback returns the successor of listed: the PoP of region at the share uniform of the summed weights, or topology.NoPop if none
+// has a weight.
+func (d *Dispatcher) drawFallback(region topology.RegionID, listed []topology.PopID, uniform float64) topology.PopID {
 	pops := d.settings.Topology.Pops
+	candidates := d.settings.Topology.Regions[region].Pops
 	getWeight := func(pop topology.PopID) float64 {
-		if pops[pop].Provider == avoidedProvider {
-			return sameProviderFallbackFactor * d.fallbackWeights[pop]
+		weight := d.fallbackWeights[pop]
+		if isRemote := pops[pop].Region != region; isRemote != (len(listed) == remoteFallbackIndex) {
+			weight *= otherRegionFallbackFactor
 		}
-		return d.fallbackWeights[pop]
+		hasProvider := func(other topology.PopID) bool { return pops[other].Provider == pops[pop].Provider }
+		switch {
+		case len(listed) > 0 && hasProvider(listed[len(listed)-1]):
+			return weight * previousProviderFallbackFactor
+		case slices.ContainsFunc(listed, hasProvider):
+			return weight * listedProviderFallbackFactor
+		default:
+			return weight
+		}
 	}
 	var total, cumulative float64
 	for _, pop := range candidates {

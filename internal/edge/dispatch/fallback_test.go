@@ -90,3 +90,41 @@ func TestStandardPlayerStartsOnAPremiumPopIfTheOthersHaveNoHeadroom(t *testing.T
 		}
 	}
 }
+
+func TestThirdPathwayIsInANeighboringRegion(t *testing.T) {
+	const (
+		remoteAlphaPop = 3
+		secondBravoPop = 5
+	)
+	deployment := roletest.NewDeployment()
+	deployment.Regions = []config.Region{{Name: "north", Neighbors: []string{"south"}}, {Name: "south"}}
+	deployment.Pops = append(deployment.Pops, config.Pop{Name: "alpha-south", Provider: "alpha", Region: "south"},
+		config.Pop{Name: "alpha-2", Provider: "alpha", Region: "north"}, config.Pop{Name: "bravo-2", Provider: "bravo", Region: "north"})
+	deployment.ApplyDefaults()
+	env, _ := roletest.NewEnvironment("edge-1", 1)
+	env.Settings = settings.NewInitial(deployment)
+	d := New(env, nil)
+	for session := range uint64(100) {
+		pathways := d.ListFallbacks(roletest.Start, session, 0, nil, roletest.AlphaPop, true)
+		if list := pathways.List(); list[2] != remoteAlphaPop || min(list[1], list[3]) != roletest.BravoPop || max(list[1], list[3]) != secondBravoPop {
+			t.Fatalf("pathways are %v, expected the remote PoP %d between the local ones of bravo", list, remoteAlphaPop)
+		}
+	}
+}
+
+func TestPremiumFallbackNeedsAGateAndPrecedesAFailingPop(t *testing.T) {
+	f := newFixture(policy.MPC)
+	expectPathways := func(expected ...topology.PopID) {
+		t.Helper()
+		if pathways := f.AddPremiumFallback(f.now, 0, 0, f.ListFallbacks(f.now, 0, 0, nil, alpha, true)); !slices.Equal(pathways.List(), expected) {
+			t.Errorf("pathways are %v, expected %v", pathways.List(), expected)
+		}
+	}
+	expectPathways(alpha, bravo)
+	f.addGates()
+	expectPathways(alpha, bravo, premium)
+	f.RecordSignal(f.now, bravo, &message.PopSignal{State: message.PopState_POP_STATE_FAILING})
+	expectPathways(alpha, premium, bravo)
+	f.RecordSignal(f.now, premium, &message.PopSignal{State: message.PopState_POP_STATE_FAILING})
+	expectPathways(alpha, bravo)
+}

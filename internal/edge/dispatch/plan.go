@@ -6,6 +6,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -29,6 +30,21 @@ func (p *shardPlan) getBudgetKbps(now clock.Millis, current *message.Lease) floa
 		return float32(lease.FindMaxCeiling(current))
 	}
 	return p.budgetKbps
+}
+
+// FindBudgetRung returns the highest rung that the spend price alone permits the session of request on pop. Without a fresh plan, that
+// is the top one.
+func (d *Dispatcher) FindBudgetRung(now clock.Millis, request *Request, pop topology.PopID) int {
+	t := d.settings.Topology
+	plan := &d.plans[d.getISP(request.Report.Cohort).shard]
+	kbps := float32(unlimitedKbps)
+	if now <= plan.freshUntil && plan.budgetKbps != 0 {
+		kbps = plan.budgetKbps
+	}
+	if request.Report.Kind != player.Module {
+		kbps *= float32(d.parameters.GatedRatio)
+	}
+	return SelectRung(t.Channels[request.Report.Channel].Ladder, uint32(kbps*float32(t.LowestPrice)/float32(t.Pops[pop].Price)), request.Dither)
 }
 
 // popPlan is the plan for one PoP, adapted to the measurements since.

@@ -67,6 +67,7 @@ type popView struct {
 	*topology.Pop
 	current  popSlot
 	audience audience
+	unseen   unseenLoad
 
 	// slots holds the completed slots, newest first.
 	slots [slotCount - 1]popSlot
@@ -155,10 +156,12 @@ func (v *popView) summarize(now clock.Millis, sizeFactor float32) {
 	}
 	v.observation = nil
 	v.queueingMsPerBit = 0
-	if window.oldestAt == 0 && v.audience.total == (classSums{}) {
+	if window.oldestAt == 0 && v.audience.total == (classSums{}) && v.unseen.count == 0 {
 		return
 	}
 	counts := v.audience.encode()
+	counts.FixedCount += v.unseen.count
+	counts.FixedKbps += v.unseen.kbps
 	counts.FailoverCount = v.failoverCount
 	v.observation = window.Encode()
 	v.observation.OldestMs = int64(window.oldestAt)

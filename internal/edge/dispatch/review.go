@@ -12,6 +12,9 @@ const tokenRetryInterval clock.Millis = 200
 // harmlessOutageShare is the share of a player's buffer for which its last mile may be down without a cut.
 const harmlessOutageShare = 1.0 / 3
 
+// IsPopFailing reports whether the sessions of pop are being moved off it.
+func (d *Dispatcher) IsPopFailing(pop topology.PopID) bool { return d.pops[pop].isFailing }
+
 // TakeAlertedPops returns the PoPs that have started to fail, or whose target has fallen far, since the last call. The
 // edge reviews their sessions.
 func (d *Dispatcher) TakeAlertedPops() (alerted []topology.PopID) {

@@ -68,6 +68,8 @@ type Session struct {
 	failoverCount uint8
 	// proposedKind is the kind of the move in the last proposal.
 	proposedKind moveKind
+	// wasPremiumRefused means that the last proposed move was to a premium PoP, and did not happen.
+	wasPremiumRefused bool
 }
 
 func (s *Session) setFlag(flag sessionFlags, isSet bool) {
@@ -97,7 +99,7 @@ func (s *Session) isBanned(now clock.Millis, pop topology.PopID) bool {
 func (s *Session) changePath(now clock.Millis, from, to topology.PopID) {
 	s.flags = s.flags&hasJustJoined | hasPath
 	s.setFlag(hasPreviousPop, from != topology.NoPop)
-	s.previousPop = from
+	s.previousPop, s.wasPremiumRefused = from, false
 	s.path = to
 	s.movedAt = clock.NewStamp(now)
 	s.segmentAt = 0

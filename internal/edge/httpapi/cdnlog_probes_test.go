@@ -11,4 +11,6 @@ func TestLinesOfProbesAreIgnored(t *testing.T) {
 {"ts":NOW,"size":7}`))
 	expectEqual(t, "ignored lines", result.Ignored, 2)
 	expectEqual(t, "invalid lines", result.Invalid, 2)
+	result = v.postLog("format=steer", v.expandBody(`{"time":NOW,"pop":"cdn-a","token":"","path":"/probe.txt","status":200,"bytes":7}`))
+	expectEqual(t, "ignored lines of the format steer", result.Ignored, 1)
 }

@@ -1,14 +1,12 @@
 package httpapi
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
 )
@@ -87,10 +85,6 @@ func TestFastlyChallengeNeedsNoToken(t *testing.T) {
 func TestLineThatIsADayLateCounts(t *testing.T) {
 	v := startDeclaredViewer(t)
 	response := v.sendAs(pki.LogStream, http.MethodPost, CDNLogsPath+"?format=flat", v.expandBody(fmt.Sprintf(`{"ts":%d,"uri":"URL","size":7}`, *v.now-24*clock.Hour)))
-	var violation error
-	if v.sumLoggedBytes(popA) != 7 {
-		expectEqual(t, "status", response.Code, http.StatusBadRequest)
-		violation = errors.New(response.Body.String())
-	}
-	require.ExpectedFailure(t, "logs-over-two-hours-late", violation)
+	expectEqual(t, "status", response.Code, http.StatusOK)
+	expectEqual(t, "logged bytes", v.sumLoggedBytes(popA), 7)
 }

@@ -85,8 +85,8 @@ type logBatch struct {
 	prefixHash  uint64
 	result      logResult
 	badKeyCount int
-	// staleBefore is the time before which a line counts only as spend. It is 0 until the first entry into the core.
-	staleBefore clock.Millis
+	// flushedAt is the time of the last entry into the core, or 0.
+	flushedAt clock.Millis
 }
 
 // handleCDNLogs takes a CDN's access log. The CDN is authenticated, so its timestamps date the records.
@@ -184,7 +184,8 @@ func (b *logBatch) countSpend() {
 	t := b.catalog.topology
 	for key, lines := range b.linesByKey {
 		var version uint64
-		b.server.options.Do(func(now clock.Millis, edge Edge) { version = edge.CountLogLines(now, key, lines) })
+		newestAt := b.findNewestTime(t.Windows.StartOf(key.Window), lines)
+		b.server.options.Do(func(now clock.Millis, edge Edge) { version = edge.CountLogLines(now, key, lines, newestAt) })
 		b.version = max(b.version, version)
 		if version == 0 && t.Pops[key.Pop].IsDeclared {
 			b.result.Uncounted += len(lines)
@@ -193,6 +194,16 @@ func (b *logBatch) countSpend() {
 				fmt.Sprintf("the time %s is in a budget window that has closed or not begun", at.Time().UTC().Format(time.RFC3339)))
 		}
 	}
+}
+
+// findNewestTime ignores a line that is dated in the future, which would hide the later ones.
+func (b *logBatch) findNewestTime(windowStart clock.Millis, lines []linesample.Line) (newestAt clock.Millis) {
+	for _, line := range lines {
+		if at := windowStart + clock.Millis(line.OffsetMs); at <= b.flushedAt+clock.MaxSkew {
+			newestAt = max(newestAt, at)
+		}
+	}
+	return newestAt
 }
 
 // isUnusable reports whether the body has lines, and each is invalid or uncounted. A valid line that this edge does not need,
@@ -267,7 +278,7 @@ func (b *logBatch) addLine(line []byte) error {
 		return errors.New("token is not a valid playback token")
 	case !isKnown || !isNamed || !slices.Contains(t.Regions[state.Cohort.Region()].Pops, path):
 		b.result.Ignored += countUnless(lacksBytes)
-	case request.At < b.staleBefore:
+	case request.At < b.flushedAt-telemetry.MaxWindow:
 		b.result.Stale += countUnless(lacksBytes)
 	default:
 		measurement, badKeyCount := b.convertLine(&state, &request)
@@ -314,7 +325,7 @@ func (b *logBatch) convertLine(state *playback.State, request *cdnlog.Request) (
 
 // flushRecords runs inside Options.Do.
 func (b *logBatch) flushRecords(now clock.Millis, edge Edge) {
-	b.staleBefore = now - telemetry.MaxWindow
+	b.flushedAt = now
 	edge.HandleRecords(now, b.records)
 	for index := range b.records {
 		switch outcome := b.records[index].Outcome; {

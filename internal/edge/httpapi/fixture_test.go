@@ -74,6 +74,7 @@ type scriptedEdge struct {
 	// moveTo applies to the next report only.
 	moveTo                                         topology.PopID
 	ceilingKbps                                    uint32
+	tokenDelayCount                                int
 	reportAfterMs                                  uint16
 	refusesJoiners, shouldRedirect, mayLackRenewal bool
 	clocks                                         player.Clocks
@@ -105,7 +106,7 @@ func (e *scriptedEdge) HandleRecords(now clock.Millis, records []polling.Record)
 	e.Handler.HandleRecords(now, records)
 }
 
-func (e *scriptedEdge) CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line) uint64 {
+func (e *scriptedEdge) CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line, _ clock.Millis) uint64 {
 	if !key.IsOpen(now, e.topology.Windows) {
 		return 0
 	}
@@ -121,6 +122,16 @@ func (e *scriptedEdge) AreLogLinesStored(clock.Millis, uint64) (bool, <-chan str
 func (e *scriptedEdge) GetClocks() *player.Clocks { return &e.clocks }
 
 func (e *scriptedEdge) MayLackRenewal(clock.Millis, *playback.State) bool { return e.mayLackRenewal }
+
+// AwaitsTokens ends the refusal of joiners after tokenDelayCount calls.
+func (e *scriptedEdge) AwaitsTokens(clock.Millis, topology.CohortID) bool {
+	if e.tokenDelayCount == 0 {
+		return false
+	}
+	e.tokenDelayCount--
+	e.refusesJoiners = e.tokenDelayCount > 0
+	return true
+}
 
 func (e *scriptedEdge) ShouldRedirect(clock.Millis) bool { return e.shouldRedirect }
 

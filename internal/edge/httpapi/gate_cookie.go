@@ -7,6 +7,7 @@ import (
 	"golang.org/x/net/publicsuffix"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/gate"
@@ -17,7 +18,8 @@ const grantCookieSeconds = 30
 
 // formatGrantCookie returns the Set-Cookie value by which the player carries its new grant to an edge-compute gate, or
 // "" for any other PoP. A player keeps it only if the edge's host name is in the PoP's registrable domain.
-func (s *Server) formatGrantCookie(t *topology.Topology, poll *polling.Poll) string {
+func (s *Server) formatGrantCookie(current *settings.Settings, poll *polling.Poll) string {
+	t := current.Topology
 	pop := poll.State.Path
 	if !poll.HasDirective || poll.State.Tab != 0 || pop == topology.NoPop || t.Pops[pop].Gate != config.GateEdgeCompute {
 		return ""
@@ -30,7 +32,7 @@ func (s *Server) formatGrantCookie(t *topology.Topology, poll *polling.Poll) str
 	if err != nil {
 		return ""
 	}
-	grant := buildPollGrant(t, poll, pop)
+	grant := buildPollGrant(current, poll, pop)
 	return (&http.Cookie{
 		Name: gate.CookiePrefix + grant.Session, Value: string(grant.AppendSigned(nil, s.listGateKeys(t, pop))),
 		Domain: domain, Path: "/s/", MaxAge: grantCookieSeconds, Secure: baseURL.Scheme == "https", HttpOnly: true,

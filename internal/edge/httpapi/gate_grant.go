@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/edge/polling"
@@ -108,7 +109,7 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 	case poll.RepliedAt >= poll.State.ExpiresAt:
 		refuse(writer, http.StatusForbidden, unauthorizedProblem)
 	default:
-		grant := buildPollGrant(c.topology, poll, pop)
+		grant := buildPollGrant(c.settings, poll, pop)
 		if overheadUntil != 0 {
 			grant.OverheadKbps = int64(overheadKbps)
 			grant.OverheadUntilMs = int64(overheadUntil - poll.RepliedAt)
@@ -126,8 +127,9 @@ func (s *Server) listGateKeys(t *topology.Topology, pop topology.PopID) []gate.K
 
 // buildPollGrant returns the grant for pop that follows poll. If the session's floor does not pay for pop,
 // the grant admits no arrival, and its rates are lowered to what the floor's price pays for.
-func buildPollGrant(t *topology.Topology, poll *polling.Poll, pop topology.PopID) gate.Grant {
-	grant := buildGateGrant(t, poll.RepliedAt, selectGateGrant(t, poll, pop))
+func buildPollGrant(current *settings.Settings, poll *polling.Poll, pop topology.PopID) gate.Grant {
+	t := current.Topology
+	grant := buildGateGrant(current, poll.RepliedAt, selectGateGrant(t, poll, pop))
 	isChargedForPop := poll.Source == polling.FromGate && poll.HasDirective
 	if isChargedForPop || !poll.State.IsUnpaidAt(t, pop) {
 		return grant
@@ -164,7 +166,8 @@ func selectGateGrant(t *topology.Topology, poll *polling.Poll, pop topology.PopI
 	return push
 }
 
-func buildGateGrant(t *topology.Topology, now clock.Millis, push edge.GatePush) gate.Grant {
+func buildGateGrant(current *settings.Settings, now clock.Millis, push edge.GatePush) gate.Grant {
+	t := current.Topology
 	channel := &t.Channels[push.Channel]
 	grant := gate.Grant{
 		Session: fmt.Sprintf("%016x", push.Session), Pop: t.Pops[push.Pop].Name, Channel: channel.Name,
@@ -178,6 +181,9 @@ func buildGateGrant(t *topology.Topology, now clock.Millis, push edge.GatePush) 
 	}
 	if push.IsCutWithoutReport {
 		grant.Flags |= gate.CutWithoutReport
+	}
+	if !current.IsSteered(push.Session) {
+		grant.Flags |= gate.Unsteered
 	}
 	if push.Grant.ForbidsRaise {
 		grant.Flags |= gate.ForbidsRaise

@@ -184,10 +184,10 @@ func (discardedResponse) Write(data []byte) (int, error) { return len(data), nil
 func (discardedResponse) WriteHeader(int) {}
 
 func (s *Server) appendGateBatch(text []byte, pop topology.PopID, batch gateBatch) []byte {
-	t := s.getCatalog().topology
-	keys := s.listGateKeys(t, pop)
+	current := s.getCatalog().settings
+	keys := s.listGateKeys(current.Topology, pop)
 	for _, push := range batch.pushes {
-		grant := buildGateGrant(t, batch.takenAt, push)
+		grant := buildGateGrant(current, batch.takenAt, push)
 		text = append(grant.AppendSigned(text, keys), '\n')
 	}
 	addCount(s.gates.pushCount, len(batch.pushes))

@@ -11,10 +11,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi/audience"
 	"kiwara.example/steer/internal/edge/httpapi/cmcd"
+	"kiwara.example/steer/internal/protocol/experience"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -24,6 +26,9 @@ const (
 	maxSessionBodyBytes = 8 << 10
 	defaultLifetime     = 6 * clock.Hour
 	maxLifetime         = 7 * 24 * clock.Hour
+	// A join that lacks an admission token is held for up to maxJoinRetryCount round trips to the pop-agents.
+	joinRetryDelay    = 150 * time.Millisecond
+	maxJoinRetryCount = 3
 )
 
 // SessionRequest is the body of a request to SessionsPath. Every field is optional.
@@ -59,6 +64,8 @@ type SessionResponse struct {
 	ManifestKbps uint32 `json:"manifest_kbps"`
 	// MediaExpiresAtMs is the latest expiry of the session's signed URLs at a provider without a gate.
 	MediaExpiresAtMs clock.Millis `json:"media_expires_at_ms"`
+	// Arm is the session's side of a canary under the present settings.
+	Arm string `json:"arm"`
 }
 
 // waitResponse names the session, so that the backend's retry is the same joiner.
@@ -97,18 +104,30 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 	limitCastManifest(c.topology, &state)
 	var pathways player.Pathways
 	var joinedAt clock.Millis
-	if !s.enterCore(writer, request, func(now clock.Millis, edge Edge) {
-		joinedAt = now
+	var awaitsTokens bool
+	requested := state
+	join := func(now clock.Millis, edge Edge) {
+		joinedAt, state = now, requested
 		pathways, _ = edge.Join(now, &state)
 		state.ExpiresAt = now + cmp.Or(clock.Millis(decoded.LifetimeSeconds)*clock.Second, defaultLifetime)
-	}) {
+		awaitsTokens = state.Path == topology.NoPop && edge.AwaitsTokens(now, state.Cohort)
+	}
+	if !s.enterCore(writer, request, join) {
 		return
+	}
+	for retryCount := 0; awaitsTokens && retryCount < maxJoinRetryCount; retryCount++ {
+		select {
+		case <-request.Context().Done():
+			return
+		case <-time.After(joinRetryDelay):
+			s.options.Do(join)
+		}
 	}
 	// The core may have had newer settings than c.
 	c = s.getCatalog()
 	sessionName := fmt.Sprintf("%016x", id)
 	if state.Path == topology.NoPop {
-		writer.Header().Set("Retry-After", "1")
+		writer.Header().Set("Retry-After", strconv.Itoa(int(player.JoinRetryDelay/clock.Second)))
 		writeJSON(writer, http.StatusTooManyRequests, waitResponse{sessionName, "no path has headroom and budget for a new viewer"})
 		return
 	}
@@ -124,6 +143,7 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 		Cohort: c.topology.FormatCohort(state.Cohort), Pathway: pop.Name, BaseURL: pop.BaseURL,
 		CeilingKbps: channel.limitsKbps[channel.Ladder.FindRung(state.Ceiling.Kbps)], Pathways: names,
 		ManifestKbps: channel.limitsKbps[channel.Ladder.FindRung(uint32(cmp.Or(state.MaxKbps, math.MaxUint16)))],
+		Arm:          experience.NameArm(s.options.GetSettings().IsSteered(state.GetKey())),
 	}
 	response.MediaExpiresAtMs = cmp.Or(coverage.ExpiresAt, state.IssuedAt+clock.FromDuration(c.topology.Deployment.Budget.GetMediaURLLifetime()))
 	writeJSON(writer, http.StatusCreated, response)

@@ -27,7 +27,7 @@ func (s *Server) writeReply(writer http.ResponseWriter, buffer []byte, target re
 	header["Cache-Control"] = noStore
 	allowAnyOrigin(writer)
 	header["Access-Control-Expose-Headers"] = exposedHeaders
-	if cookie := s.formatGrantCookie(s.getCatalog().topology, p); cookie != "" {
+	if cookie := s.formatGrantCookie(s.getCatalog().settings, p); cookie != "" {
 		header.Set("Set-Cookie", cookie)
 	}
 	// The cookie is for the path that the core has charged, so that only one gate has the ceiling.

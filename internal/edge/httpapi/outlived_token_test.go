@@ -24,14 +24,15 @@ func TestViewerWhoHasOutlivedItsTokenChangesItsGate(t *testing.T) {
 		v.poll("")
 	}
 	require.NoError(t, checkGrantStatus(v))
-	// No edge that ran while the viewer played is left.
-	require.ExpectedFailure(t, "outlived-token", checkGrantStatus(&viewer{fixture: v.startPeer(), token: v.token}))
+	// No edge that ran while the viewer played is left, so nothing tells its token from that of a viewer who has gone.
+	stranded := &viewer{fixture: v.startPeer(), token: v.token}
+	expectEqual(t, "status at an edge that knows of no renewal", stranded.requestGrant("cdn-b", "").Code, http.StatusForbidden)
 
 	state := v.getGrant("cdn-a", "").State
 	v.server.tokens = playback.NewSigner(playback.Token, func(pki.KeyPurpose) []pki.Key { return []pki.Key{{ID: 2, Secret: fixedKeys[0].Secret}} })
 	expectEqual(t, "status of a playing session's renewal", v.requestGrant("cdn-a", "renew=playing&state="+state).Code, http.StatusOK)
 	expectEqual(t, "status of another request with that state", v.requestGrant("cdn-a", "state="+state).Code, http.StatusForbidden)
-	require.ExpectedFailure(t, "retired-playback-key", checkGrantStatus(v))
+	expectEqual(t, "status of a retired key's token at the next gate", v.requestGrant("cdn-b", "").Code, http.StatusForbidden)
 }
 
 func TestPeerOfALostEdgeAcceptsOnlyTheExpiredTokensThatStillPlayed(t *testing.T) {

@@ -65,12 +65,13 @@ func (c *catalog) appendPriority(body []byte, p *polling.Poll, used pathway) []b
 	return body
 }
 
-// appendPrevious appends the pathway from which a module player has just been moved, if its floor pays for that.
+// appendPrevious appends the pathway from which a module player has just been moved. A return to a costlier one raises no cost,
+// because the player has downloaded nowhere else since.
 func (c *catalog) appendPrevious(body []byte, p *polling.Poll) []byte {
 	pops := c.topology.Pops
 	previous, listed := p.State.PreviousPath, p.Pathways.List()
 	hasMoved := p.RepliedAt-p.State.MovedAt < promise.IdleTimeoutMs && int(previous) < len(pops) && len(listed) > 0 && previous != listed[0]
-	if hasMoved && c.topology.IsFloorPaid(listed[0], previous) {
+	if hasMoved {
 		body = append(append(body, `,"X-PREVIOUS":`...), c.quotedPopNames[previous]...)
 	}
 	return body

@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/protocol/promise"
 )
 
 func TestSparePathwayReturnsAPlayerToABannedPop(t *testing.T) {
@@ -46,7 +47,7 @@ func TestModuleFallbacksHaveAnAdmissionGateAndAPaidFloor(t *testing.T) {
 	expectFallbacks(`["cdn-a"]`)
 }
 
-func TestMoveNamesThePreviousPathwayUnlessThatCostsMore(t *testing.T) {
+func TestMoveNamesThePreviousPathway(t *testing.T) {
 	current := newFixture(t).server.getCatalog()
 	var poll polling.Poll
 	poll.Pathways.Add(popB)
@@ -54,7 +55,9 @@ func TestMoveNamesThePreviousPathwayUnlessThatCostsMore(t *testing.T) {
 	expectEqual(t, "member", string(current.appendPrevious(nil, &poll)), `,"X-PREVIOUS":"cdn-a"`)
 	current.topology.Pops[popA].Price++
 	current.topology.Pops[popA].Premium = true
-	expectEqual(t, "member for a costlier premium PoP", string(current.appendPrevious(nil, &poll)), "")
+	expectEqual(t, "member for a costlier premium PoP", string(current.appendPrevious(nil, &poll)), `,"X-PREVIOUS":"cdn-a"`)
+	poll.RepliedAt = poll.State.MovedAt + promise.IdleTimeoutMs
+	expectEqual(t, "member once that PoP counts the player as idle", string(current.appendPrevious(nil, &poll)), "")
 }
 
 func TestPlayerStaysOnTheRelativePathwayUntilItIsMoved(t *testing.T) {

@@ -1,5 +1,3 @@
-// Package httpapi is an edge's HTTP interface for players, the service's backend and CDNs: content steering, CMCD,
-// the session API, CDN logs and the grants of gates. It turns their requests into the reports of the edge's core.
 package httpapi
 
 import (
@@ -44,7 +42,7 @@ type Edge interface {
 	Join(now clock.Millis, state *playback.State) (pathways player.Pathways, isAdmitted bool)
 	HandlePolls(now clock.Millis, polls []polling.Poll)
 	HandleRecords(now clock.Millis, records []polling.Record)
-	CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line) (version uint64)
+	CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line, newestAt clock.Millis) (version uint64)
 	AreLogLinesStored(now clock.Millis, version uint64) (isStored bool, changed <-chan struct{})
 	RecordLateLines(now clock.Millis, provider int, delivery *latelog.Sample)
 	ForkState(now clock.Millis, state *playback.State, pop topology.PopID) (isForked bool)
@@ -53,6 +51,7 @@ type Edge interface {
 	MayLackRenewal(now clock.Millis, state *playback.State) bool
 	AuthorizeOverhead(now clock.Millis, channel topology.ChannelID, pop topology.PopID, kbps uint16) (until clock.Millis)
 	IsBudgetConfirmed(now clock.Millis) bool
+	AwaitsTokens(now clock.Millis, cohort topology.CohortID) bool
 	// ShouldRedirect reports whether another edge of the region would serve sessions better.
 	ShouldRedirect(now clock.Millis) bool
 	// GetClocks returns the clocks whose times the edge can interpret.

@@ -44,6 +44,8 @@ type socket struct {
 	sentTTL  clock.Millis
 	// isUndirected is that of the last directive.
 	isUndirected bool
+	// expectsReply is that of the newest report.
+	expectsReply bool
 	// reportNumber is that of the newest report, which the core handled at reportedAt. The player sent it earlier, so a
 	// duration that counts from there ends no later on the player than on the edge.
 	reportNumber uint32
@@ -140,6 +142,7 @@ func (h *loopHandler) convertReport(s *socket, report *socketReport) polling.Pol
 		poll.HeldLimitKbps = channel.Ladder[topology.Ladder(channel.limitsKbps).FindRung(report.record.CeilingKbps)]
 	}
 	poll.Measurement.Path = poll.Pathway
+	s.expectsReply = poll.Measurement.ExpectsReply()
 	return poll
 }
 
@@ -162,15 +165,19 @@ func (h *loopHandler) answerReport(s *socket, p *polling.Poll, shouldClose bool)
 	s.reportedAt = p.RepliedAt
 	sentAge := p.RepliedAt - s.getSent(s.sequence).IssuedAt
 	// A new TTL is no news: in an overload it differs at each report, and a reply costs more than a report.
-	hasNews := p.UsePeer || p.HasNewOverhead || p.IsUndirected != s.isUndirected || !p.IsAdmitted || sentAge >= keepAliveInterval
+	hasNews := s.expectsReply || p.UsePeer || p.HasNewOverhead || p.IsUndirected != s.isUndirected || !p.IsAdmitted || sentAge >= keepAliveInterval
 	// A reply without a directive repeats the held state, and would undo a directive that the report has crossed.
 	mayHaveCrossed := s.held.IssuedAt < s.getSent(s.sequence).IssuedAt && sentAge <= 2*player.ReplyTimeout
 	if p.HasDirective || hasNews && !mayHaveCrossed {
 		h.sendDirective(s, p)
 	}
 	if shouldClose {
-		s.connection.CloseWebSocket(ws.StatusGoingAway, "this edge is starting, draining or cut off; connect again")
+		s.closeForPeer()
 	}
+}
+
+func (s *socket) closeForPeer() {
+	s.connection.CloseWebSocket(ws.StatusGoingAway, "this edge is starting, draining or cut off; connect again")
 }
 
 func (h *loopHandler) sendDirective(s *socket, p *polling.Poll) {
@@ -230,6 +237,10 @@ func (h *loopHandler) sendPushes(pushes []edge.Push) {
 		}
 		state.ApplyDirective(push.Path, &push.Directive)
 		reply := polling.Reply{RepliedAt: push.Directive.IssuedAt, TTL: s.sentTTL, Pathways: push.Pathways, IsAdmitted: true, IsUndirected: s.isUndirected}
+		reply.UsePeer = push.Directive.RedirectToPeer
 		h.sendDirective(s, &polling.Poll{State: state, Reply: reply})
+		if reply.UsePeer && h.server.options.BehindBalancer {
+			s.closeForPeer()
+		}
 	}
 }

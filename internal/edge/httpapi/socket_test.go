@@ -3,6 +3,7 @@ package httpapi
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net"
@@ -75,6 +76,18 @@ func TestQueuedSocketReportKeepsItsAge(t *testing.T) {
 	expectEqual(t, "report", formatReport(report), "path:cdn-a bitrate_kbps:600 buffer_ms:4000")
 	expectEqual(t, "time of the measurement", report.MeasuredAt(), startTime+interval+1500)
 	expectEqual(t, "sequence, report and deadline", [3]int{directive.Sequence, directive.Report, int(directive.DeadlineMs)}, [3]int{2, 2, 1000})
+}
+
+func TestSocketReportOfAFailingPathIsAnsweredWithoutNews(t *testing.T) {
+	for _, trouble := range []string{`ec=("request")`, `com.kiwara-age="1000",com.kiwara-bytes="0"`} {
+		c := newFixture(t).join().openSocket()
+		c.exchange(interval, "1 0 0 cdn-a bl=3000")
+		// The reports beyond the session's rate limit do not reach the core.
+		for number := 2; number < 30; number++ {
+			directive, _ := c.exchange(1, fmt.Sprintf("%d %d 0 cdn-a bl=3000,%s", number, number-1, trouble))
+			expectEqual(t, "report", directive.Report, number)
+		}
+	}
 }
 
 func TestPushCountsItsTimesFromTheLastReport(t *testing.T) {

@@ -169,7 +169,7 @@ func TestSessionAPI(t *testing.T) {
 	expectEqual(t, "session", fmt.Sprint(session), fmt.Sprint(SessionResponse{
 		Session: "00000000000000ab", Token: "00000000000000ab" + session.Token[16:], ExpiresAtMs: *f.now + clock.Minute,
 		Cohort: "north/fibernet/tv", Pathway: "cdn-a", BaseURL: "https://a.example/", CeilingKbps: 1050,
-		Pathways: []string{"cdn-a", "cdn-b"}, ManifestKbps: 1875, MediaExpiresAtMs: *f.now + 24*clock.Hour,
+		Pathways: []string{"cdn-a", "cdn-b"}, Arm: "steered", ManifestKbps: 1875, MediaExpiresAtMs: *f.now + 24*clock.Hour,
 	}))
 
 	for body, expected := range map[string]int{

@@ -154,3 +154,8 @@ func (s *Session) takePending(report *player.Report) {
 	report.SegmentBytes = m.SegmentBytes
 	*m = Measurement{}
 }
+
+// ExpectsReply reports whether m shows a path that fails. A module that gets no directive for such a report leaves its edge.
+func (m *Measurement) ExpectsReply() bool {
+	return m.ErrorCount > 0 || m.Flags&player.HasRequest != 0 && m.RequestAgeMs >= 1000 && m.RequestBytes == 0
+}

@@ -26,6 +26,8 @@ type Proposal struct {
 	RequestsUngatedFallback bool
 	// IsUrgent means that the session's path is failing.
 	IsUrgent bool
+	// IsStale means that the session's ceiling may not rise, for lack of telemetry or in a freeze.
+	IsStale bool
 }
 
 // offer is a grant with its cost. Its ceiling takes credit until ceilingEnd, and its reduced step from there until reducedEnd.
@@ -68,6 +70,10 @@ func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal
 	for rung := maxRung; rung >= minRung; rung-- {
 		o := l.buildOffer(now, c, p, l.computeCost(p, rung, lastingRate), rung <= fundedRung)
 		o.grant.Kbps = l.model.Topology.Channels[p.Report.Channel].Ladder[rung]
+		if p.IsStale && rung > fundedRung && o.grant.ReducedUntil < now+l.model.MinCeilingLifetime {
+			// The next report would find this grant at the floor, from which the funded rung is a raise.
+			continue
+		}
 		if rung == 0 || !c.hasUnpaidFailures && l.isAcceptable(now, c, p, &o, previous) {
 			return l.issue(now, c, p, &o), true
 		}
@@ -89,21 +95,23 @@ func (l *SpendLimiter) computeCost(p *Proposal, rung int, floorRate money.Rate) 
 	return cost
 }
 
-// selectLengths returns the longest ceiling and reduced step of the session of p. A joiner gets no reduced step until it reports,
-// so that one which never plays costs little.
+// selectLengths returns the longest ceiling and reduced step of the session of p. A joiner may never play, so its step lasts
+// no longer than the ledger pays for an idle session.
 func (l *SpendLimiter) selectLengths(p *Proposal) (ceilingLength, reducedLength clock.Millis) {
 	ceilingLength = l.model.CeilingLength
 	if kind := p.Report.Kind; kind == player.Passive || kind == player.Standard && l.model.IsGatePolling(p.Pop) {
 		ceilingLength = l.model.GateCeilingLength
 	}
-	switch {
-	case p.Report.Path == topology.NoPop && p.Report.Held.Kbps == 0 || p.Report.Flags&player.StepsDown != 0:
-		return ceilingLength, ceilingLength
-	case p.IsUnsteered:
-		return l.model.ReducedLength, l.model.ReducedLength
-	default:
-		return ceilingLength, l.model.ReducedLength
+	reducedLength = l.model.ReducedLength
+	if p.Report.Flags&player.StepsDown != 0 {
+		reducedLength = ceilingLength
+	} else if p.Report.Path == topology.NoPop && p.Report.Held.Kbps == 0 {
+		reducedLength = max(ceilingLength, min(reducedLength, clock.Millis(l.terms.IdleLengthMs)))
 	}
+	if p.IsUnsteered {
+		ceilingLength = reducedLength
+	}
+	return ceilingLength, reducedLength
 }
 
 // throttleRung limits p.Rung to the throttle's rate. Dither rounds it up or down, so that the mean is that rate.
@@ -160,10 +168,10 @@ func (l *SpendLimiter) isAcceptable(now clock.Millis, c *SessionCharge, p *Propo
 	if o.burstCost > l.pool.burst || o.grant.CeilingUntil < now+l.model.ReportInterval && o.ceiling > 0 {
 		return false
 	}
-	// A module trades its reduced step for a higher ceiling only once the edge has asked for both. So a raise waits for at most one report.
+	// A module shortens its reduced step for a higher ceiling only once the edge has asked for both. So a raise waits for at most one report.
 	isNewRaise := p.Report.Kind == player.Module && p.Pop == p.Report.Path && o.ceiling > previous.ceiling && o.grant.Kbps > p.Report.Held.Kbps
 	horizon := now + l.model.GateCeilingLength
-	return !isNewRaise || o.grant.ReducedUntil > horizon || p.Report.Held.ReducedUntil <= horizon || c.paid.getRate(findSlot(horizon)) == 0
+	return !isNewRaise || p.Report.Held.ReducedUntil <= max(horizon, o.grant.ReducedUntil) || c.paid.getRate(findSlot(horizon)) == 0
 }
 
 // findIdleUntil returns the time until which the session of p keeps its floor without a download.
@@ -209,6 +217,7 @@ func (l *SpendLimiter) issue(now clock.Millis, c *SessionCharge, p *Proposal, o 
 }
 
 // AuthorizeOverhead pays for kbps of manifests and response headers on pop, and returns the time until which that is paid, or 0.
+// An edge that lacks both credit and the ledger leaves those bytes to the meters, because an outage must not stall the lowest rung.
 func (l *SpendLimiter) AuthorizeOverhead(now clock.Millis, channel topology.ChannelID, pop topology.PopID, kbps uint16) (until clock.Millis) {
 	l.refreshIfDue(now)
 	t := l.model.Topology
@@ -216,9 +225,13 @@ func (l *SpendLimiter) AuthorizeOverhead(now clock.Millis, channel topology.Chan
 	l.recent.current.creditRate += rate
 	var unpaid paidSteps
 	end := l.pool.findAffordableEnd(&unpaid, rate, l.pool.current, findSlot(now+l.model.GateCeilingLength))
-	if end.getStart() < now+l.model.ReportInterval {
+	switch {
+	case end.getStart() >= now+l.model.ReportInterval:
+		l.pool.deduct(&unpaid, rate, l.pool.current, end)
+		return end.getStart()
+	case !l.IsConfirmed(now):
+		return now + l.model.GateCeilingLength
+	default:
 		return 0
 	}
-	l.pool.deduct(&unpaid, rate, l.pool.current, end)
-	return end.getStart()
 }

@@ -222,3 +222,18 @@ func TestHoldThatAFloorPaidForDoesNotCoverAPeersCeiling(t *testing.T) {
 		t.Errorf("the ceiling is %+v, expected only the floor from %d on", held, paidUntil)
 	}
 }
+
+// The pool has no credit for the reduced step of one session in the first 100 s, and enough for all sessions after that.
+func TestSessionWithoutAReducedStepDoesNotStopTheRenewalsOfOthers(t *testing.T) {
+	f := newFixture()
+	f.sell(newCredit(100_000).EndAt(f.now+30*clock.Second).SwitchAt(f.now+100*clock.Second, newCredit(100_000)), 0)
+	var sessions []*session
+	for range 20 {
+		sessions = append(sessions, f.newAdoptedSession(4500))
+	}
+	sessions[0].report.Held.ReducedUntil = sessions[0].report.Held.CeilingUntil
+	f.play(sessions, topRung, 2)
+	if length := sessions[1].report.Held.ReducedUntil - f.now; length != 140*clock.Second {
+		t.Errorf("the renewed reduced step lasts %d ms, expected 140 s", length)
+	}
+}

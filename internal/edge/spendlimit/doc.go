@@ -16,4 +16,9 @@
 // A floor has no end, because a player that reaches no edge plays on. Neither has the top of a manifest on a PoP without a gate.
 // The ledger reserves both for the audience as a whole. A joiner takes a seat, which is a rate that the ledger has reserved in
 // addition to that audience. A playing session is never refused its floor.
+//
+// # Clients without a bucket
+//
+// A packed client without a bucket has the retry rate as its floor, lowest peak x (1 + segment_duration /
+// retry_interval), and goes down one rung a second.
 package spendlimit

@@ -69,7 +69,7 @@ func (l *SpendLimiter) computeBurstCost(now clock.Millis, c *SessionCharge, p *P
 	}
 	if !c.hasGrant {
 		// The session already plays at usedKbps, so only a higher rate is a raise.
-		paidRate = max(paidRate, pops[c.pop].Price.RateAt(int64(c.usedKbps))-c.lastingRate)
+		paidRate = max(paidRate, l.model.Topology.Channels[report.Channel].ComputeRate(&pops[c.pop], int64(c.usedKbps))-c.lastingRate)
 	}
 	burstCost := max(0, cost.ceiling-paidRate).FractionalCostOver(deficit)
 	if isMove && cost.ceiling > 0 {

@@ -1,10 +1,8 @@
 package spendlimit_test
 
 import (
-	"fmt"
 	"testing"
 
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -41,13 +39,17 @@ func TestOverheadStaysWithinTheCredit(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedBudgetAddsNoOverhead(t *testing.T) {
+func TestOnlyAConfirmedBudgetRefusesOverhead(t *testing.T) {
+	const creditKbps = 1000
 	f := newFixture()
-	f.sell(newCredit(100_000), 0)
-	f.advance(spending.ConfirmationTimeout + clock.Second)
-	var violation error
-	if until := f.AuthorizeOverhead(f.now, 0, 0, 1000); until != 0 && !f.IsConfirmed(f.now) {
-		violation = fmt.Errorf("a first overhead is authorized for %d ms without the ledger", until-f.now)
+	f.sell(newCredit(creditKbps), 0)
+	if until := f.AuthorizeOverhead(f.now, 0, 0, 2*creditKbps); until != 0 {
+		t.Errorf("twice the credit is authorized for %d ms with the ledger, expected a refusal", until-f.now)
 	}
-	require.ExpectedFailure(t, "overhead-without-ledger", violation)
+	f.advance(spending.ConfirmationTimeout + clock.Second)
+	for _, kbps := range []uint16{creditKbps / 2, 2 * creditKbps} {
+		if length := f.AuthorizeOverhead(f.now, 0, 0, kbps) - f.now; length <= 0 || length > clock.Minute {
+			t.Errorf("%d kbit/s are authorized for %d ms without the ledger, expected up to a minute", kbps, length)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package spendlimit_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
@@ -118,7 +119,22 @@ func checkMoveToACostlierFallback(edits ...func(*config.Deployment)) error {
 
 func TestCostlierFallbackIsOfferedOnlyOnceItIsPaid(t *testing.T) {
 	require.NoError(t, checkMoveToACostlierFallback(reserveWorstCase))
-	require.ExpectedFailure(t, "move_to_costlier_ungated_pop", checkMoveToACostlierFallback())
+	require.NoError(t, checkMoveToACostlierFallback())
+}
+
+func TestBurstBeyondTheForecastGetsTheShareOfTheExpectedAudience(t *testing.T) {
+	shard := roletest.NewShard()
+	viewerRate := standardPrice.RateAt(10 * manifestKbps)
+	shard.Terms.ViewerRate, shard.Terms.UnforecastShare, shard.SeatLimit = int64(viewerRate), 0.9, 25*viewerRate
+	f := newSuppliedFixture(shard)
+	f.advance(20 * clock.Second)
+	firstKbps := f.ComputeViewerKbps(roletest.AlphaPop)
+	for range 20 {
+		f.exchange(f.newJoiner(player.Standard), roletest.AlphaPop, 0)
+	}
+	if kbps := f.ComputeViewerKbps(roletest.AlphaPop); firstKbps < 2*manifestKbps || math.Round(kbps) != manifestKbps {
+		t.Errorf("the first joiner gets %.0f kbit/s and the 21st %.0f, expected at least %d and then %d", firstKbps, kbps, 2*manifestKbps, manifestKbps)
+	}
 }
 
 // The ledger's forecast already has all of these joiners, and the cap pays for their whole manifests.
@@ -138,5 +154,32 @@ func TestBurstOfJoinersGetsTheManifestsOfASlowArrival(t *testing.T) {
 				t.Fatalf("at an interval of %d ms, joiner %d has a manifest of %d kbit/s, and isAdmitted = %t", joinInterval, index, s.report.MaxKbps, isAdmitted)
 			}
 		}
+	}
+}
+
+func TestFailoverToAGatedPremiumPopWaitsForSeats(t *testing.T) {
+	f := newFixture(addGates)
+	f.sell(spending.NoSpend, gatedFloorKbps)
+	s := f.newJoiner(player.Standard)
+	f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.AlphaPop})
+	for _, seatKbps := range []int64{0, 100 * gatedFloorKbps} {
+		f.sell(spending.NoSpend, seatKbps)
+		s.report.Path, s.report.AwaitsPayment = roletest.PremiumPop, true
+		f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.PremiumPop})
+		f.expectAudience(t, fmt.Sprint("with further seats of ", seatKbps, " kbit/s"), min(4*gatedFloorKbps, gatedFloorKbps+seatKbps), 0)
+	}
+}
+
+func TestStoppedEdgeHoldsNoSeats(t *testing.T) {
+	f := newSuppliedFixture(roletest.NewShard())
+	f.join(10)
+	f.advance(2 * clock.Second)
+	if rate := f.shard.GetState().Holdings.Audience.SeatRate; rate == 0 {
+		t.Fatal("the running edge holds no seats")
+	}
+	f.Close(f.now)
+	f.advance(spending.MaxRequestAge + clock.Second)
+	if rate, count := f.shard.GetState().Holdings.Audience.SeatRate, len(f.join(10)); rate != 0 || count != 0 {
+		t.Errorf("the stopped edge holds seats at a rate of %d and admits %d joiners, expected none", rate, count)
 	}
 }

@@ -197,6 +197,17 @@ func (s *Segment) rebaseTags(playlistPath string, lines ...string) []string {
 // IsGap reports whether the packager has marked s as missing, so that no player requests it.
 func (s *Segment) IsGap() bool { return slices.Contains(s.Tags, "#EXT-X-GAP") }
 
+// GetRangeLength returns the length of the EXT-X-BYTERANGE of s, or 0 if s is a whole file.
+func (s *Segment) GetRangeLength() (length int64) {
+	for _, line := range s.Tags {
+		if value, found := strings.CutPrefix(line, "#EXT-X-BYTERANGE:"); found {
+			lengthText, _, _ := strings.Cut(value, "@")
+			length, _ = strconv.ParseInt(lengthText, 10, 64)
+		}
+	}
+	return length
+}
+
 func isDateRange(line string) bool { return strings.HasPrefix(line, dateRangeTag+":") }
 
 // listDateRanges returns the EXT-X-DATERANGE lines of segments and of otherLines.

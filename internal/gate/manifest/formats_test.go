@@ -177,7 +177,12 @@ func TestChannelPaysForThePlaylistsOfAPopWithoutAGate(t *testing.T) {
 func TestChannelPaysForAPlaylistThatHasGrown(t *testing.T) {
 	channel := importChannel(t, readDVRStream(t, 2))
 	require.NoError(t, checkReloadsArePaid(readDVRStream(t, 1800), channel))
-	require.ExpectedFailure(t, "ungated-manifests", checkReloadsArePaid(readDVRStream(t, 3600), channel))
+	// A longer one is overhead, unless reload_kbps declares it.
+	twoHours := readDVRStream(t, 3600)
+	if checkReloadsArePaid(twoHours, channel) == nil {
+		t.Error("an unset reload_kbps pays for a playlist of 2 h, expected about 1 h")
+	}
+	require.NoError(t, checkReloadsArePaid(twoHours, importChannel(t, twoHours)))
 }
 
 func TestChannelWithoutReloadKbpsPaysForItsPlaylists(t *testing.T) {

@@ -148,7 +148,7 @@ func (p *Publisher) RefreshManifest() (warning string, err error) {
 // checkBandwidths adds a problem to stream for each rendition that its rung does not pay for.
 func (p *Publisher) checkBandwidths(stream *Stream) {
 	for _, ladder := range stream.Ladders {
-		for _, track := range assignCeilings(ladder, p.Channel) {
+		for _, track := range stream.assignCeilings(ladder, p.Channel) {
 			if kbps := p.Steering.findPublished(track).Kbps; track.Kbps > kbps {
 				stream.addProblem("%s keeps the rung %d, which no longer pays for its declared bandwidth; correct the channel in the deployment file",
 					getTrackName(track), kbps)

@@ -92,7 +92,7 @@ func (s *Stream) BuildManifests(steering Steering, channel *topology.Channel) ma
 	}
 	kbpsByName := map[string]int64{}
 	for _, ladder := range slices.Backward(s.Ladders) {
-		for _, track := range assignCeilings(ladder, channel) {
+		for _, track := range s.assignCeilings(ladder, channel) {
 			kbpsByName[getTrackName(track)] = steering.findPublished(track).Kbps
 		}
 	}
@@ -191,7 +191,7 @@ func (s *Stream) buildUncheckedEntry(steering Steering, channel *topology.Channe
 		entry.HoldBackSeconds = s.SelectLatency(steering).Seconds()
 	}
 	for _, ladder := range s.Ladders {
-		entry.Ladders = append(entry.Ladders, assignCeilings(ladder, channel))
+		entry.Ladders = append(entry.Ladders, s.assignCeilings(ladder, channel))
 	}
 	for _, rendition := range s.Others {
 		entry.Others = append(entry.Others, rendition.buildTrack(channel.Player.SegmentDuration))
@@ -218,7 +218,7 @@ func (s *Stream) checkFloors(channel *topology.Channel) (problems []error, hasPa
 
 // assignCeilings gives each rendition the lowest rung of channel that pays for its bandwidth. One that no rung pays for
 // gets a bitrate above the ladder, which no ceiling permits.
-func assignCeilings(ladder []Rendition, channel *topology.Channel) (tracks []gate.Track) {
+func (s *Stream) assignCeilings(ladder []Rendition, channel *topology.Channel) (tracks []gate.Track) {
 	for index, rendition := range ladder {
 		track := rendition.buildTrack(channel.Player.SegmentDuration)
 		track.BandwidthKbps = rendition.BandwidthKbps
@@ -231,7 +231,17 @@ func assignCeilings(ladder []Rendition, channel *topology.Channel) (tracks []gat
 		if rung >= 0 {
 			track.Kbps = int64(channel.Ladder[rung])
 		}
+		track.MeanSegmentBytes = s.computeMeanBytes(rendition, track.Kbps, channel)
 		tracks = append(tracks, track)
 	}
 	return tracks
+}
+
+// computeMeanBytes returns Track.MeanSegmentBytes of a rendition whose rung has the mean bitrate kbps. Its segments may also hold the audio.
+func (s *Stream) computeMeanBytes(rendition Rendition, kbps int64, channel *topology.Channel) int64 {
+	audioKbps := int64(s.findAudioKbps(rendition))
+	if audioKbps == 0 {
+		kbps += int64(channel.Encoding.AudioKbps)
+	}
+	return computeBytes(max(kbps, rendition.AverageKbps-audioKbps), max(s.SegmentDuration, channel.Player.SegmentDuration).Seconds())
 }

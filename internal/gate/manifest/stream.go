@@ -1,5 +1,3 @@
-// Package manifest reads a packager's multivariant playlist or MPD. It returns the stream's renditions, and writes the
-// steered manifest and the gate's stream map from them.
 package manifest
 
 import (

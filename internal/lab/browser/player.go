@@ -79,8 +79,9 @@ func (f Fetch) GetStartTime() time.Time { return time.UnixMilli(f.StartedAtMs) }
 func AddPlayerPage(site http.Handler, webDirectory string) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", site)
-	mux.Handle("GET /test/", http.FileServer(http.Dir(webDirectory)))
-	mux.Handle("GET /demo/", http.FileServer(http.Dir(webDirectory)))
+	for _, path := range []string{"/test/", "/demo/", "/failover.js"} {
+		mux.Handle("GET "+path, http.FileServer(http.Dir(webDirectory)))
+	}
 	return mux
 }
 

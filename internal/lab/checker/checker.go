@@ -1,5 +1,3 @@
-// Package checker judges the five promises from a recorded history. It imports no role and shares no constant with
-// one, so that a mistake in a role cannot hide itself.
 package checker
 
 import (

@@ -2,19 +2,16 @@ package client
 
 import (
 	"cmp"
-	"errors"
 	"io"
 	"net"
-	"os"
 
 	"golang.org/x/sys/unix"
 
 	"kiwara.example/steer/internal/runtime/poller"
 )
 
-// ErrWouldBlock is the result of a read after StopBlocking that finds no complete message. It is a timeout, because that is
-// the only error after which a tls.Conn can be read again.
-var ErrWouldBlock = os.ErrDeadlineExceeded
+// ErrWouldBlock is the result of a read after StopBlocking that finds no complete message.
+var ErrWouldBlock = poller.ErrWouldBlock
 
 // transport is a TCP connection that blocks until stopBlocking.
 type transport struct {
@@ -48,17 +45,9 @@ func (t *transport) Read(buffer []byte) (int, error) {
 		t.isDrained = false
 		return 0, ErrWouldBlock
 	}
-	length, err := poller.ReceiveBytes(t.descriptor, buffer)
+	length, err := poller.ReadAvailable(t.descriptor, buffer)
 	t.isDrained = length > 0 && length < len(buffer)
-	switch {
-	case length > 0:
-		return length, nil
-	case err == nil:
-		return 0, io.EOF
-	case errors.Is(err, unix.EAGAIN):
-		return 0, ErrWouldBlock
-	}
-	return 0, err
+	return length, err
 }
 
 // Write after stopBlocking fails if data does not fit the kernel's buffer, which holds hundreds of reports.

@@ -132,7 +132,7 @@ func (s *Service) startStream(context.Context) error {
 			// Shaka Player tells pathways apart by host name. Browsers resolve every name below localhost to loopback.
 			name := provider + "-" + region
 			origin := &Origin{
-				Name: name, BaseURL: "http://" + strings.Replace(address, "127.0.0.1", name+".localhost", 1) + "/", headroom: defaultHeadroom,
+				Name: name, region: region, BaseURL: "http://" + strings.Replace(address, "127.0.0.1", name+".localhost", 1) + "/", headroom: defaultHeadroom,
 				server: nginxServer{directory: filepath.Join(s.options.Directory, "nginx", name), address: address},
 			}
 			origin.upstreamURL, err = s.startHTTPServer(upstream{origin: origin, packager: s.packager})

@@ -37,12 +37,42 @@ func TestModuleLeavesAFaultyOriginWithoutAStall(t *testing.T) {
 	}
 }
 
+func TestModuleStaysOnAnOriginIfEachFirstByteIsSlow(t *testing.T) {
+	t.Parallel()
+	h := startIsolatedPlayers(t, Stream{}, listModulePlayers(browser.Specification{}))
+	h.waitForBitrate(slices.Max(LadderKbps))
+	h.setAllConditions(Distant)
+	// The module must first see the wait on both origins.
+	h.waitForPlayback(5 * segmentSeconds * time.Second)
+	since := time.Now()
+	h.waitForPlayback(15 * segmentSeconds * time.Second)
+	for player, specification := range h.specifications {
+		segments := h.listSegments(player, since)
+		kbps := segments[len(segments)-1].Kbps
+		moveCount := len(slices.CompactFunc(segments, func(a, b servedRequest) bool { return a.origin == b.origin })) - 1
+		t.Logf("%-10v moved %d times, and ends at %d kbit/s: %v", specification, moveCount, kbps, h.getStatus(player))
+		if moveCount > 1 {
+			t.Errorf("%v changed its origin %d times in 30 s, expected at most once", specification, moveCount)
+		}
+	}
+	h.waitForBitrate(slices.Max(LadderKbps))
+}
+
 func TestHlsJsPlaysOnAfterItHasParsedAPartOfAnAbandonedSegment(t *testing.T) {
 	t.Parallel()
 	h := startIsolatedPlayers(t, Stream{}, []browser.Specification{{Kind: "hls.js", Variation: "broken segment"}})
 	h.waitForBitrate(slices.Max(LadderKbps))
 	h.waitForPlayers(phaseTimeout, "has had its broken segment", func(player int) bool { return h.players[player].RunScript("delayedReplyCount") == nil })
 	h.waitForPlayback(10 * segmentSeconds * time.Second)
+}
+
+// A new token bucket does not pay for a higher rendition, so the module abandons that segment while its initialization segment loads.
+func TestHlsJsPlaysOnAfterTheInitializationSegmentOfAnAbandonedRendition(t *testing.T) {
+	t.Parallel()
+	// A lowest segment exceeds the chunks that hls.js parses.
+	h := startServiceWithStream(t, []string{"r1"}, Stream{LadderKbps: []int{700, 1600, 3500}})
+	h.startPlayers(slices.Repeat([]browser.Specification{{Kind: "hls.js", Region: "r1", Variation: "late initialization"}}, 3))
+	h.waitForPlayback(7 * segmentSeconds * time.Second)
 }
 
 // BenchmarkFailover reports the longest time of any player from its first late request to one on another origin.

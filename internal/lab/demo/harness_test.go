@@ -38,11 +38,14 @@ func startService(t testing.TB, regions []string) *harness {
 }
 
 func startServiceWithStream(t testing.TB, regions []string, stream Stream) *harness {
-	stream.Picture = Picture{Height: 96, FramesPerSecond: 10}
-	service, err := Start(t.Context(), Options{
-		Binary: launchertest.BuildBinary(t), Directory: t.ArtifactDir(), Regions: regions,
-		Stream: stream, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-	})
+	return startServiceWithOptions(t, Options{Binary: launchertest.BuildBinary(t), Regions: regions, Stream: stream})
+}
+
+func startServiceWithOptions(t testing.TB, options Options) *harness {
+	options.Stream.Picture = Picture{Height: 96, FramesPerSecond: 10}
+	options.Directory = t.ArtifactDir()
+	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	service, err := Start(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(service.Close)
 	return &harness{Service: service, t: t}
@@ -50,14 +53,18 @@ func startServiceWithStream(t testing.TB, regions []string, stream Stream) *harn
 
 // startIsolatedPlayers gives each player its own region and origins, so that only its own reports can move it.
 func startIsolatedPlayers(t testing.TB, stream Stream, specifications []browser.Specification) *harness {
-	var regions []string
+	h := startServiceWithStream(t, assignRegions(specifications), stream)
+	h.startPlayers(specifications)
+	return h
+}
+
+// assignRegions gives each of specifications its own region, and returns those.
+func assignRegions(specifications []browser.Specification) (regions []string) {
 	for index := range specifications {
 		specifications[index].Region = fmt.Sprintf("r%d", index+1)
 		regions = append(regions, specifications[index].Region)
 	}
-	h := startServiceWithStream(t, regions, stream)
-	h.startPlayers(specifications)
-	return h
+	return regions
 }
 
 // listModulePlayers returns a copy of template for each player that the module supports.

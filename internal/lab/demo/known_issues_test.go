@@ -54,32 +54,30 @@ func checkModuleOutcome(t *testing.T, scriptName, expectedOutcome, faultyOutcome
 	return nil
 }
 
-func TestModuleStartsWithoutAGateWhileNoEdgeAnswers(t *testing.T) {
-	t.Parallel()
-	require.ExpectedFailure(t, "module-without-edge", checkModuleOutcome(t, "start-without-edge.js", "requesting", "stalled"))
-}
-
 func TestModuleKeepsADownloadWhileAllRequestsAreDelayed(t *testing.T) {
 	t.Parallel()
 	require.ExpectedFailure(t, "starved-network-process", checkModuleOutcome(t, "delayed-network.js", "kept", "abandoned"))
 }
 
-func TestModulePlaysOnAfterAFailedMoveWhileNoEdgeAnswers(t *testing.T) {
-	t.Parallel()
-	require.ExpectedFailure(t, "failed-move-without-edge", checkModuleOutcome(t, "move-without-edge.js", "requesting", "stalled"))
+// expectUpstreamFault fails the test unless a player's own fault has caused violation. docs/players.md lists those faults.
+func expectUpstreamFault(t *testing.T, violation error) {
+	t.Helper()
+	if violation == nil {
+		t.Error("the player no longer has this fault; remove it from docs/players.md, and its workaround from web/failover.js")
+	}
 }
 
-func TestStockShakaLeavesItsOnlyDASHPathway(t *testing.T) {
+func TestOnlyTheModuleTakesShakaOffItsOnlyDASHPathway(t *testing.T) {
 	t.Parallel()
 	h := startService(t, []string{"r1"})
 	undo := h.startPlayersOnFirstProvider([]browser.Specification{{Kind: "shaka-dash", Region: "r1"}, {Kind: "shaka-dash", Region: "r1", WithoutModule: true}})
 	h.waitForPlayback(3 * segmentSeconds * time.Second)
 	require.NoError(t, h.FindOrigin(Providers[0]+"-r1").SetCondition(Stopped))
 	undo()
-	require.ExpectedFailure(t, "shaka-single-pathway", h.compareWithControl(15*segmentSeconds*time.Second))
+	expectUpstreamFault(t, h.compareWithControl(15*segmentSeconds*time.Second))
 }
 
-func TestStockVideoJsExcludesEveryVariantOfAPathwayThatItHasLeft(t *testing.T) {
+func TestStockVideoJsKeepsAVariantWithAnExpiredExclusion(t *testing.T) {
 	t.Parallel()
 	h := startService(t, []string{"r1"})
 	undo := h.startPlayersOnFirstProvider([]browser.Specification{{Kind: "video.js", Region: "r1", WithoutModule: true}})
@@ -95,7 +93,7 @@ func TestStockVideoJsExcludesEveryVariantOfAPathwayThatItHasLeft(t *testing.T) {
 		return h.players[0].RunScript(fmt.Sprintf("if (variants[%d].excludeUntil !== Infinity) throw new Error('the variant is not excluded')", index))
 	}
 	h.waitForPlayers(phaseTimeout, "excludes a variant that had no error", func(int) bool { return checkExclusion(1) == nil })
-	require.ExpectedFailure(t, "videojs-expired-exclusion", checkExclusion(0))
+	expectUpstreamFault(t, checkExclusion(0))
 }
 
 // buildQueryPlaylist returns the output of steer manifest --token-from-query for the pathways alpha and bravo.
@@ -165,7 +163,7 @@ func TestPlayersTakeTheTokenFromTheQuery(t *testing.T) {
 	require.NoError(t, checkFirstRequest(shakaLibrary, createShaka+"player.load(url)", mediaURI))
 	require.NoError(t, checkFirstRequest("video.js/dist/video.min.js",
 		"videojs(video, {html5: {vhs: {overrideNative: true}}}).src({src: url, type: 'application/x-mpegURL'})", mediaURI))
-	require.ExpectedFailure(t, "token-from-query", checkFirstRequest(shakaLibrary, createShaka+"player.load(url)", steeringURI))
+	expectUpstreamFault(t, checkFirstRequest(shakaLibrary, createShaka+"player.load(url)", steeringURI))
 }
 
 func TestVideoJsKeepsItsSubtitlesAfterAFailedRequest(t *testing.T) {
@@ -181,7 +179,7 @@ func TestVideoJsKeepsItsSubtitlesAfterAFailedRequest(t *testing.T) {
 	checkRetry := func(name, statements string, timeout time.Duration) error {
 		var requestCount atomic.Int64
 		mux := http.NewServeMux()
-		for _, prefix := range []string{"/node_modules/", "/demo/"} {
+		for _, prefix := range []string{"/node_modules/", "/demo/", "/failover.js"} {
 			mux.Handle(prefix, http.FileServer(http.Dir(webDirectory)))
 		}
 		for path, content := range files {
@@ -211,8 +209,8 @@ func TestVideoJsKeepsItsSubtitlesAfterAFailedRequest(t *testing.T) {
 		}
 		return nil
 	}
-	require.NoError(t, checkRetry("the demo's page",
+	require.NoError(t, checkRetry("video.js with web/failover.js",
 		"await (await import('/demo/players.js')).startPlayer(video, {kind: 'video.js', withoutModule: true, onFatalError() {}})", phaseTimeout))
-	require.ExpectedFailure(t, "videojs-disabled-subtitles", checkRetry("stock video.js", `await import('/node_modules/video.js/dist/video.min.js');
+	expectUpstreamFault(t, checkRetry("stock video.js", `await import('/node_modules/video.js/dist/video.min.js');
 		videojs(video, {html5: {vhs: {overrideNative: true}}}).src({src: '/stream.m3u8', type: 'application/x-mpegURL'})`, 10*time.Second))
 }

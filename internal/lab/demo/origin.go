@@ -27,13 +27,17 @@ const (
 	Throttled Condition = "throttled"
 	// Hung accepts requests, and sends nothing.
 	Hung Condition = "hung"
+	// HungMidBody sends half of each segment, and then nothing. It serves manifests.
+	HungMidBody Condition = "hung-mid-body"
+	// Distant starts each response after firstByteDelay.
+	Distant Condition = "distant"
 	// Resetting closes the connection halfway through each response.
 	Resetting Condition = "resetting"
 	// Stopped refuses connections.
 	Stopped Condition = "stopped"
 )
 
-var conditions = []Condition{Healthy, Throttled, Hung, Resetting, Stopped}
+var conditions = []Condition{Healthy, Throttled, Hung, HungMidBody, Distant, Resetting, Stopped}
 
 // Request is one line of an origin's access log.
 type Request struct {
@@ -55,6 +59,7 @@ func (r Request) GetTime() time.Time { return time.UnixMilli(int64(r.UnixSeconds
 // Origin is a PoP: nginx with the gate. Its methods are safe for concurrent use.
 type Origin struct {
 	Name, BaseURL string
+	region        string
 	server        nginxServer
 	// upstreamURL is where nginx pulls the stream.
 	upstreamURL string

@@ -38,6 +38,7 @@ func (s *Service) NewSite(playersDirectory string) (http.Handler, error) {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(pages))
+	mux.Handle("GET /failover.js", http.FileServerFS(web.Demo))
 	mux.Handle("GET /node_modules/", http.StripPrefix("/node_modules/", http.FileServer(http.Dir(playersDirectory))))
 	if s.options.IsUnsteered {
 		s.addUnsteeredBackend(mux)

@@ -1,18 +1,17 @@
 package demo
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"kiwara.example/steer/internal/gate"
-	"kiwara.example/steer/web"
 )
+
+const unsteeredTokenFormat = "session%d"
 
 // plainPopConfiguration is a PoP without the gate.
 const plainPopConfiguration = `server {
@@ -30,29 +29,34 @@ const plainPopConfiguration = `server {
 }
 `
 
-// formatFixedSteeringName returns the file name of the steering manifest of the viewers that start at pop.
-func formatFixedSteeringName(pop string) string { return "steering-" + pop + ".json" }
-
-// startFixedSteering starts a server for the fixed steering manifests, which no fault reaches.
+// startFixedSteering starts a steering server that no fault reaches. It lists a session's first origin, and then the others of its
+// region. Their order differs among sessions, so that the viewers of a failed origin are spread.
 func (s *Service) startFixedSteering() error {
-	url, err := s.startHTTPServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{origin}/{token}", func(writer http.ResponseWriter, request *http.Request) {
+		first := s.FindOrigin(request.PathValue("origin"))
+		var session int
+		if _, err := fmt.Sscanf(request.PathValue("token"), unsteeredTokenFormat, &session); err != nil || first == nil {
+			http.NotFound(writer, request)
+			return
+		}
+		origins := s.listOrigins(first.region)
+		others := slices.DeleteFunc(slices.Clone(origins), func(origin *Origin) bool { return origin == first })
+		pathways := []string{first.Name}
+		for index := range others {
+			pathways = append(pathways, others[(index+session/len(origins))%len(others)].Name)
+		}
 		writer.Header().Set("Access-Control-Allow-Origin", "*")
-		upstream{origin: &Origin{}, packager: s.packager}.ServeHTTP(writer, request)
-	}))
-	s.stream.steeringURL = url + "/" + formatFixedSteeringName(gate.PathwayPlaceholder)
+		_ = json.NewEncoder(writer).Encode(map[string]any{"VERSION": 1, "TTL": 300, "PATHWAY-PRIORITY": pathways})
+	})
+	url, err := s.startHTTPServer(mux)
+	s.stream.steeringURL = url + "/" + gate.PathwayPlaceholder + "/" + gate.TokenPlaceholder
 	return err
 }
 
-// startPlainServers starts origins that have no gate. Each has a fixed steering manifest, which lists it first
-// and the others as fallbacks.
+// startPlainServers starts origins that have no gate.
 func (s *Service) startPlainServers(context.Context) error {
-	for index, origin := range s.Origins {
-		var pathways []string
-		for _, listed := range slices.Concat(s.Origins[index:], s.Origins[:index]) {
-			pathways = append(pathways, listed.Name)
-		}
-		steering, _ := json.Marshal(map[string]any{"VERSION": 1, "TTL": 300, "PATHWAY-PRIORITY": pathways})
-		s.packager.publishFile(formatFixedSteeringName(origin.Name), steering)
+	for _, origin := range s.Origins {
 		s.stops = append(s.stops, func() { _ = origin.SetCondition(Stopped) })
 		if err := origin.server.writeConfiguration(plainPopConfiguration, "UPSTREAM_URL", origin.upstreamURL, "POP_NAME", origin.Name); err != nil {
 			return err
@@ -64,17 +68,23 @@ func (s *Service) startPlainServers(context.Context) error {
 	return nil
 }
 
-// addUnsteeredBackend serves the module, and sends viewers to the origins in turn.
+func (s *Service) listOrigins(region string) []*Origin {
+	return slices.DeleteFunc(slices.Clone(s.Origins), func(origin *Origin) bool { return origin.region != region })
+}
+
+// addUnsteeredBackend sends viewers to the origins of their region in turn.
 func (s *Service) addUnsteeredBackend(mux *http.ServeMux) {
 	var sessionCount atomic.Int64
-	mux.HandleFunc("POST /playback", func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("POST /playback", func(writer http.ResponseWriter, request *http.Request) {
+		origins := s.listOrigins(request.FormValue("region"))
+		if len(origins) == 0 {
+			http.Error(writer, "the region has no origin", http.StatusBadRequest)
+			return
+		}
 		session := int(sessionCount.Add(1))
 		var playback playbackResponse
-		playback.Token = fmt.Sprintf("session%d", session)
-		playback.BaseURL = s.Origins[session%len(s.Origins)].BaseURL
+		playback.Token = fmt.Sprintf(unsteeredTokenFormat, session)
+		playback.BaseURL = origins[session%len(origins)].BaseURL
 		s.writePlayback(writer, playback)
-	})
-	mux.HandleFunc("GET /v1/player.js", func(writer http.ResponseWriter, request *http.Request) {
-		http.ServeContent(writer, request, "player.js", time.Time{}, bytes.NewReader(web.PlayerModule))
 	})
 }

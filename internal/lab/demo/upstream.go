@@ -13,6 +13,7 @@ const (
 	throttledKbps = 200
 	// faultInterval is the time between two writes of a throttled response, and two checks of a hung one.
 	faultInterval  = 50 * time.Millisecond
+	firstByteDelay = 1300 * time.Millisecond
 	healthyPause   = 10 * time.Millisecond
 	throttledBytes = int(throttledKbps * faultInterval / time.Millisecond / 8)
 )
@@ -41,9 +42,12 @@ func (u upstream) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Accel-Buffering", "no")
 	}
 	ctx := request.Context()
+	if u.origin.getCondition() == Distant && request.Method == http.MethodGet {
+		time.Sleep(firstByteDelay)
+	}
 	for offset := 0; ctx.Err() == nil; {
 		data, changed := file.getContent()
-		u.writeBody(ctx, writer, data[offset:])
+		u.writeBody(ctx, writer, data[offset:], path.Ext(request.URL.Path) == ".m4s")
 		if changed == nil {
 			return
 		}
@@ -55,20 +59,25 @@ func (u upstream) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (u upstream) writeBody(ctx context.Context, writer http.ResponseWriter, data []byte) {
+func (u upstream) writeBody(ctx context.Context, writer http.ResponseWriter, data []byte, isSegment bool) {
 	writePrefix := func(length int) {
 		_, _ = writer.Write(data[:length])
 		_ = http.NewResponseController(writer).Flush()
 		data = data[length:]
 	}
 	for len(data) > 0 && ctx.Err() == nil {
-		switch u.origin.getCondition() {
-		case Hung:
+		switch condition := u.origin.getCondition(); {
+		case condition == Hung:
 			time.Sleep(faultInterval)
-		case Throttled:
+		case condition == HungMidBody && isSegment:
+			writePrefix(len(data) / 2)
+			for u.origin.getCondition() == HungMidBody && ctx.Err() == nil {
+				time.Sleep(faultInterval)
+			}
+		case condition == Throttled:
 			time.Sleep(faultInterval)
 			writePrefix(min(len(data), throttledBytes))
-		case Resetting:
+		case condition == Resetting:
 			writePrefix(len(data) / 2)
 			panic(http.ErrAbortHandler)
 		default:

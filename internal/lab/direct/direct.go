@@ -20,7 +20,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kiwara.example/steer/internal/config/topology"
@@ -88,7 +87,6 @@ type edgeTarget struct {
 	address, baseURL string
 	dialer           client.Dialer
 	requestSlots     chan struct{}
-	failedCheckCount atomic.Int64
 	// records holds the log lines that have not been shipped.
 	records []polling.Record
 }

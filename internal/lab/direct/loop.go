@@ -136,4 +136,11 @@ func (e *eventLoop) setDeadline(l *link, at time.Time) {
 	e.deadlines[l.descriptor] = at.Sub(e.startedAt)
 }
 
+// advanceDeadline sets the deadline of l to at, unless it has an earlier one.
+func (e *eventLoop) advanceDeadline(l *link, at time.Time) {
+	if current := e.deadlines[l.descriptor]; current == 0 || at.Sub(e.startedAt) < current {
+		e.setDeadline(l, at)
+	}
+}
+
 func (e *eventLoop) clearDeadline(l *link) { e.deadlines[l.descriptor] = 0 }

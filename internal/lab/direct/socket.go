@@ -14,6 +14,9 @@ import (
 // historyLength exceeds the number of reports, and of directives, that are in flight on a working connection.
 const historyLength = 4
 
+// troubleReplyTimeout is the time for which a module waits for the reply to a report of a failing path.
+const troubleReplyTimeout = 1500 * time.Millisecond
+
 // socketState is what a module remembers of its WebSocket. Each array is indexed by a number modulo historyLength.
 type socketState struct {
 	reportNumber uint32
@@ -90,14 +93,16 @@ func (v *viewer) writeReport(l *link, address plant.ReturnAddress, report *playe
 	}
 	s.reportNumber++
 	s.reports[s.reportNumber%historyLength] = sentReport{address, now}
+	if convertMeasurement(report).ExpectsReply() && s.reportInterval != 0 {
+		v.client.advanceDeadline(l, now.Add(troubleReplyTimeout))
+	}
 	message := v.client.convertReport(report)
 	message.Number = s.reportNumber
 	message.Sequence = sequence
 	_ = l.connection.SendReport(message)
 }
 
-// convertReport returns a message that is valid until the next call.
-func (c *Client) convertReport(report *player.Report) client.Report {
+func convertMeasurement(report *player.Report) *polling.Measurement {
 	measurement := polling.Measurement{
 		Flags: report.Flags, HasState: report.Flags&player.HasBuffer != 0, BitrateKbps: report.BitrateKbps, ThroughputKbps: report.ThroughputKbps,
 		BufferMs: report.BufferMs, RequestAgeMs: uint32(report.RequestAgeMs), RequestBytes: report.RequestBytes,
@@ -107,7 +112,12 @@ func (c *Client) convertReport(report *player.Report) client.Report {
 		// The protocol cannot date a measurement that a telemetry_loss event has delayed beyond the last directive.
 		measurement = polling.Measurement{Flags: report.Flags & player.Resuming}
 	}
-	c.cmcd = client.AppendCMCD(c.cmcd[:0], &measurement)
+	return &measurement
+}
+
+// convertReport returns a message that is valid until the next call.
+func (c *Client) convertReport(report *player.Report) client.Report {
+	c.cmcd = client.AppendCMCD(c.cmcd[:0], convertMeasurement(report))
 	return client.Report{ElapsedMs: int64(max(0, report.ElapsedMs)), Pathway: c.Topology.Pops[report.Path].Name, CMCD: c.cmcd}
 }
 

@@ -8,8 +8,12 @@ import (
 	"kiwara.example/steer/internal/lab/sim/scenario"
 )
 
-// directViewersPerEdge fits a limit of 20,000 open files.
-const directViewersPerEdge = 17_000
+const (
+	// directViewersPerEdge fits a limit of 20,000 open files.
+	directViewersPerEdge = 17_000
+	// viewersPerSharedConnection: each generator of a region also keeps connections to each of its edges, for joins, gates and logs.
+	viewersPerSharedConnection = 300
+)
 
 // countDirectEdges returns the least number of edges that have room for the connections of s after the loss of any site.
 func countDirectEdges(s scenario.Scenario) int {
@@ -28,7 +32,7 @@ func countBusiestEdgeViewers(deployment *config.Deployment, sites []string) (hig
 				return node.Role != config.RoleEdge || node.Site == lostSite || !slices.Contains(node.Regions, region.Name)
 			})
 			for _, edge := range edges {
-				counts[edge.Name] += region.ExpectedViewers / len(edges)
+				counts[edge.Name] += region.ExpectedViewers/len(edges) + region.ExpectedViewers/viewersPerSharedConnection
 				highestCount = max(highestCount, counts[edge.Name])
 			}
 		}

@@ -31,8 +31,8 @@ type faultInjector struct {
 }
 
 type faultState struct {
-	hasCopiedDisks, hasBegun, isActive bool
-	targets                            []topology.NodeID
+	hasCopiedDisks, isActive bool
+	targets                  []topology.NodeID
 }
 
 // update performs the actions that are due at scenario time now.
@@ -41,19 +41,19 @@ func (f *faultInjector) update(now time.Duration) (err error) {
 		fault := &f.scenario.Faults[index]
 		state := &f.states[index]
 		isOver := fault.For > 0 && now >= fault.At+fault.For
+		isDue := slices.ContainsFunc(fault.ListStartTimes(), func(at time.Duration) bool { return now >= at && (fault.For == 0 || now < at+fault.For) })
 		if fault.Disk == scenario.DiskOld && !state.hasCopiedDisks && now >= fault.At-scenario.OldDiskAge && !isOver {
 			state.hasCopiedDisks = true
 			err = errors.Join(err, f.copyDisks(index))
 		}
-		if !state.hasBegun && now >= fault.At && !isOver {
-			state.hasBegun = true
+		if isDue && !state.isActive {
 			state.isActive = true
 			state.targets = f.scenario.SelectTargets(index, f.topology, func(role config.Role) topology.NodeID {
 				return topology.NodeID(f.cluster.ListLeaders(role)[0])
 			})
 			f.announce("fault begins: %s %v", fault.Type, state.targets)
 			err = errors.Join(err, f.applyChange(index))
-		} else if state.isActive && isOver {
+		} else if state.isActive && !isDue {
 			state.isActive = false
 			f.announce("fault ends: %s %v", fault.Type, state.targets)
 			err = errors.Join(err, f.applyChange(index))
@@ -109,7 +109,7 @@ func (f *faultInjector) updatePause(name string) {
 	f.cluster.GetProcess(name).Signal(signal)
 }
 
-// collectFaults sums the active partitions and clock steps of id. A target drops both directions of a cut link.
+// collectFaults sums the active partitions and clock steps of id. The target drops the messages of a cut link.
 func (f *faultInjector) collectFaults(id topology.NodeID) supervision.Faults {
 	faults := supervision.Faults{BlockedPeers: map[topology.NodeID]bool{}}
 	for index, state := range f.states {
@@ -119,7 +119,14 @@ func (f *faultInjector) collectFaults(id topology.NodeID) supervision.Faults {
 			faults.ClockOffset += fault.Offset
 		case fault.Type == scenario.FaultPartition:
 			for _, peer := range fault.ListCutPeers(f.topology, state.targets) {
-				faults.BlockedPeers[peer] = true
+				switch fault.Direction {
+				case "":
+					faults.BlockedPeers[peer] = true
+				case scenario.DirectionOutgoing:
+					faults.BlockedRecipients = append(faults.BlockedRecipients, peer)
+				case scenario.DirectionIncoming:
+					faults.BlockedSenders = append(faults.BlockedSenders, peer)
+				}
 			}
 		}
 	}

@@ -49,7 +49,9 @@ func fitCluster(s *scenario.Scenario, hosts []Host, transport remote.Transport) 
 		}
 	}
 	if transport.Direct && c.Edges == 0 {
-		c.Edges = countDirectEdges(*s)
+		connected := *s
+		connected.Audience.PeakViewers -= transport.CountPackedViewers(s)
+		c.Edges = max(s.ResolveCluster().Edges, countDirectEdges(connected))
 	}
 	for role, count := range map[config.Role]*int{
 		config.RoleEdge: &c.Edges, config.RoleAggregator: &c.Aggregators, config.RoleController: &c.Controllers,
@@ -68,7 +70,7 @@ func fitCluster(s *scenario.Scenario, hosts []Host, transport remote.Transport) 
 func (size PlantSize) fit(s *scenario.Scenario, hosts []Host) PlantSize {
 	if size.Direct {
 		suggestedCount, _ := size.SuggestProcessCounts(s)
-		size.PlayerProcessCount = cmp.Or(size.PlayerProcessCount, suggestedCount)
+		size.PlayerProcessCount = cmp.Or(size.PlayerProcessCount, suggestedCount) + size.CountPackedProcesses(s)
 	}
 	coreCount := 0
 	for _, host := range hosts {

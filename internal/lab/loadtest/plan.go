@@ -1,7 +1,3 @@
-// Package loadtest plays a scenario against real processes in real time, on one machine or many.
-//
-// Prepare writes a run directory, which every machine gets a copy of. Each machine runs its part as a Machine, and
-// Merge combines their results and checks the promises.
 package loadtest
 
 import (
@@ -74,6 +70,9 @@ func (m *MachinePlan) GetIdentity() config.Node {
 // PrepareHosts writes the run directory that plays s on hosts, using ports from firstPort upward on each.
 func PrepareHosts(directory string, s *scenario.Scenario, hosts []Host, size PlantSize, firstPort int) (*Plan, error) {
 	size.Direct = size.Direct && s.Conditions != nil
+	if size.PackedShare != 0 && !(size.Direct && size.PackedShare > 0 && size.PackedShare < 1) {
+		return nil, fmt.Errorf("the packed share is %v; expected a value between 0 and 1, and otherwise direct players in a scenario with conditions", size.PackedShare)
+	}
 	fitCluster(s, hosts, size.Transport)
 	if err := s.Validate(); err != nil {
 		return nil, err

@@ -45,7 +45,7 @@ func RunWorker(ctx context.Context, run *Run, worker Worker, start time.Time, ou
 			}
 		},
 	}
-	if worker.Job == JobPlayers && options.Direct {
+	if worker.Job == JobPlayers && options.HasConnections() {
 		debug.SetGCPercent(200)
 		// direct.ViewersPerProcess need a fraction of a core, so a second thread would only add wake-ups.
 		runtime.GOMAXPROCS(1)

@@ -57,7 +57,8 @@ func (b Backups) RestoreWithFile(c *cluster.Cluster, processes []*cluster.Proces
 	for _, p := range processes {
 		restored[p] = b.disk.Copy()
 		_, err := archive.Directory{FileSystem: restored[p], Path: cluster.DataDirectory}.Restore(archive.RestoreOptions{
-			Topology: t, Self: t.FindNode(p.ID), DeploymentID: c.GetDeploymentID(), BackupPaths: b.paths[p.Role], Now: t.Windows.Origin + c.Now(),
+			Topology: t, Self: t.FindNode(p.ID), DeploymentID: c.GetDeploymentID(), BackupPaths: b.paths[p.Role],
+			Sign: c.Sign, Now: t.Windows.Origin + c.Now(),
 		})
 		if err != nil {
 			return nil, fmt.Errorf("restore %s: %w", p, err)

@@ -33,13 +33,15 @@ type partitionedTransport struct {
 }
 
 func (t partitionedTransport) Send(to topology.NodeID, envelope link.Envelope) {
-	if !t.faults.Load().BlockedPeers[to] {
+	if faults := t.faults.Load(); !faults.BlockedPeers[to] && !slices.Contains(faults.BlockedRecipients, to) {
 		t.Transport.Send(to, envelope)
 	}
 }
 
 func (t partitionedTransport) CompleteBatch(batch []transport.Delivery) []transport.Delivery {
-	blockedPeers := t.faults.Load().BlockedPeers
+	faults := t.faults.Load()
 	batch = t.Transport.CompleteBatch(batch)
-	return slices.DeleteFunc(batch, func(delivery transport.Delivery) bool { return blockedPeers[delivery.From] })
+	return slices.DeleteFunc(batch, func(delivery transport.Delivery) bool {
+		return faults.BlockedPeers[delivery.From] || slices.Contains(faults.BlockedSenders, delivery.From)
+	})
 }

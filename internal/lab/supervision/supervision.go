@@ -32,6 +32,9 @@ type Instructions struct {
 type Faults struct {
 	// BlockedPeers are the nodes to and from which all messages are dropped.
 	BlockedPeers map[topology.NodeID]bool `json:"blocked_peers"`
+	// BlockedRecipients and BlockedSenders lose only one direction.
+	BlockedRecipients []topology.NodeID `json:"blocked_recipients"`
+	BlockedSenders    []topology.NodeID `json:"blocked_senders"`
 	// ClockOffset is added to the time of day.
 	ClockOffset time.Duration `json:"clock_offset"`
 }

@@ -72,20 +72,6 @@ func (d *demand) selectFresh(now clock.Millis) (oldestAt clock.Millis) {
 
 func (d *demand) getViewerCount() float64 { return d.audiences[len(d.audiences)-1].viewerCount }
 
-// hasSuddenDecline reports whether the bids cover far fewer viewers than they did a few seconds ago. The sessions of a dead
-// edge are in no bid until a peer adopts them, although they go on spending.
-func (d *demand) hasSuddenDecline() bool {
-	const (
-		maxDeclineShare     = 0.05
-		noiseDeviationCount = 3
-	)
-	var highestCount float64
-	for _, recent := range d.audiences {
-		highestCount = max(highestCount, recent.viewerCount)
-	}
-	return highestCount-d.getViewerCount() > maxDeclineShare*highestCount+noiseDeviationCount*math.Sqrt(highestCount)
-}
-
 // measureTrend returns the change of getViewerCount per second, and the time of the oldest measurement behind it.
 func (d *demand) measureTrend() (viewersPerSecond float64, oldestAt clock.Millis) {
 	last := d.audiences[len(d.audiences)-1]

@@ -89,10 +89,10 @@ type Pacer struct {
 	// meanLogCorrection is the long-run mean of the logarithm of Status.Correction.
 	meanLogCorrection float64
 	// targets are the recent results, oldest first. The last one stays in effect while there are no new ones.
-	targets                           []issuedTarget
-	errors                            errorMeter
-	status                            Status
-	oldestAt, throttledAt, declinedAt clock.Millis
+	targets               []issuedTarget
+	errors                errorMeter
+	status                Status
+	oldestAt, throttledAt clock.Millis
 	// steadyRate is the last target rate before the final part of a window.
 	steadyRate money.Rate
 }
@@ -149,9 +149,6 @@ func (p *Pacer) approachTarget(input Input, spendKbps float64) float64 {
 	if input.IsThrottled {
 		p.throttledAt = input.Now
 	}
-	if p.demand.hasSuddenDecline() {
-		p.declinedAt = input.Now
-	}
 	last := p.GetLastTarget()
 	clearing := p.demand.findTarget(spendKbps)
 	if last == 0 {
@@ -162,7 +159,7 @@ func (p *Pacer) approachTarget(input Input, spendKbps float64) float64 {
 		return p.demand.findTarget(0)
 	}
 	// While the sessions of a dead edge move to its peers, the measured spend first lacks them and then counts some twice.
-	if input.IsRateUnknown || p.declinedAt >= input.MeasuredFrom {
+	if input.IsRateUnknown {
 		return last
 	}
 	// The measured spend swings with the sizes of the segments. A target that followed it would buy premium bytes in every dip.
@@ -206,7 +203,7 @@ func (p *Pacer) computeCorrection(input Input) float64 {
 			count++
 		}
 	}
-	if predictedKbps <= 0 || input.IsRateUnknown || p.demand.hasSuddenDecline() {
+	if predictedKbps <= 0 || input.IsRateUnknown {
 		// The viewers of the shards that have not bid yet are assumed to spend as much as the others.
 		return max(1, input.ViewerCount/max(1, p.status.BidViewerCount))
 	}
@@ -219,11 +216,12 @@ func (p *Pacer) computeCorrection(input Input) float64 {
 }
 
 // SendPrices sends the target of the update at issuedAt to each shard leader that has bid recently.
-func (p *Pacer) SendPrices(issuedAt clock.Millis, send role.SendFunc) {
+func (p *Pacer) SendPrices(issuedAt clock.Millis, providerPreferences []float64, send role.SendFunc) {
 	for shard, bid := range p.demand.bids {
 		if issuedAt-bid.receivedAt <= maxBidAge {
 			send(bid.bidder, &message.SpendPrice{
 				Shard: uint32(shard), IssuedAtMs: int64(issuedAt), OldestMs: int64(p.oldestAt), TargetKbps: p.status.TargetKbps,
+				ProviderPreferences: providerPreferences,
 			})
 		}
 	}

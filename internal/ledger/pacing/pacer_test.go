@@ -214,7 +214,7 @@ func TestPriceUsesOnlyFreshWellFormedBids(t *testing.T) {
 		Until: now + clock.Minute, MeasuredFrom: now - 5*clock.Second,
 	})
 	var prices []*message.SpendPrice
-	pacer.SendPrices(now, func(_ topology.NodeID, payload proto.Message) { prices = append(prices, payload.(*message.SpendPrice)) })
+	pacer.SendPrices(now, nil, func(_ topology.NodeID, payload proto.Message) { prices = append(prices, payload.(*message.SpendPrice)) })
 	if len(prices) != len(bids) {
 		t.Fatalf("sent %d prices, expected one for each of %d bids", len(prices), len(bids))
 	}

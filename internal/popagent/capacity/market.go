@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -35,6 +36,8 @@ type Market struct {
 	parameters            *policy.Parameters
 	bidTimeout            clock.Millis
 	audioKbps, lowestKbps float64
+	// maxKbps is topology.Pop.MaxKbps without the protocol overhead, or +Inf.
+	maxKbps float64
 	// isDeclared is true if the deployment file states the PoP's capacity and headroom.
 	isDeclared bool
 
@@ -88,6 +91,7 @@ func (m *Market) Reconfigure(updated *settings.Settings) {
 	m.bidTimeout = 2*clock.FromDuration(deployment.Policy.Period) + clock.Second
 	m.audioKbps = float64(updated.Topology.GetMainChannel().Encoding.AudioKbps)
 	m.lowestKbps = float64(updated.Topology.GetMainChannel().Ladder[0])
+	m.maxKbps = cmp.Or(updated.Topology.Pops[m.pop].MaxKbps, math.Inf(1)) / (1 + updated.Topology.GetMainChannel().Encoding.OverheadRatio)
 	declared := &deployment.Pops[m.pop]
 	m.isDeclared = declared.CapacityKbps > 0
 	if m.isDeclared {

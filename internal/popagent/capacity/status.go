@@ -4,7 +4,7 @@ import "kiwara.example/steer/internal/protocol/message"
 
 // FillStatus adds the market's estimates, and the highest target bitrate that a shard has planned, to result.
 func (m *Market) FillStatus(result *message.PopStatus) {
-	result.EstimatedCapacityKbps = int64(m.getCapacityKbps())
+	result.EstimatedCapacityKbps = int64(m.estimateCapacityKbps())
 	result.AvailableKbps = int64(m.getAvailableKbps())
 	result.Failing = m.health.isFailing
 	result.FailingCount = m.totals.samples.FailingCount

@@ -67,7 +67,7 @@ func (f *faultFixture) sendReport() {
 		f.last = reading{}
 	}
 	f.billedBytes += f.cumulativeBytes - f.last.cumulativeBytes
-	f.last = reading{f.now, f.epoch, f.cumulativeBytes}
+	f.last = reading{f.now, f.epoch, f.cumulativeBytes, f.cumulativeRequests}
 }
 
 func (f *faultFixture) crash() {

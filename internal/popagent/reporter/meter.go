@@ -36,13 +36,13 @@ const (
 // Whenever lines may have been lost, epoch changes, which makes the ledger estimate their bytes. A reading is saved before it
 // is reported, so a new epoch repeats no reported line.
 type meter struct {
-	log             *logFollower
-	statePath       string
-	logger          *slog.Logger
-	parser          fastjson.Parser
-	bootID          string
-	epoch           uint64
-	cumulativeBytes int64
+	log                                 *logFollower
+	statePath                           string
+	logger                              *slog.Logger
+	parser                              fastjson.Parser
+	bootID                              string
+	epoch                               uint64
+	cumulativeBytes, cumulativeRequests int64
 	// recentBytes holds the bytes of the last loadPeriod, by time / loadStep.
 	recentBytes map[clock.Millis]int64
 	warnedAt    clock.Millis
@@ -57,9 +57,10 @@ type savedState struct {
 	MeterEpoch      uint64        `json:"meter_epoch"`
 	CumulativeBytes int64         `json:"cumulative_bytes"`
 	Files           []logPosition `json:"files"`
-	// NewestFirstAt is that of the logFollower. Earlier releases saved neither it nor BootID.
-	NewestFirstAt *clock.Millis `json:"newest_first_at_ms"`
-	BootID        string        `json:"boot_id"`
+	// NewestFirstAt is that of the logFollower. Earlier releases saved neither it nor the later fields.
+	NewestFirstAt      *clock.Millis `json:"newest_first_at_ms"`
+	BootID             string        `json:"boot_id"`
+	CumulativeRequests int64         `json:"cumulative_requests"`
 }
 
 // openMeter continues from the state file. Without one, it starts a new counter at the log's end.
@@ -97,7 +98,7 @@ func (m *meter) load() error {
 		return fmt.Errorf("%s is not a state file of version %d; delete it to start a new meter", m.statePath, stateVersion)
 	}
 	m.epoch = saved.MeterEpoch
-	m.cumulativeBytes = saved.CumulativeBytes
+	m.cumulativeBytes, m.cumulativeRequests = saved.CumulativeBytes, saved.CumulativeRequests
 	if saved.NewestFirstAt != nil {
 		m.log.newestFirstAt = *saved.NewestFirstAt
 	} else if err := m.log.skipRotatedFiles(); err != nil {
@@ -116,7 +117,7 @@ func (m *meter) save() error { return m.prepareSave()() }
 
 // prepareSave returns a function that saves the present state, and that another goroutine may call.
 func (m *meter) prepareSave() func() error {
-	state := savedState{stateVersion, m.epoch, m.cumulativeBytes, m.log.listPositions(), new(m.log.newestFirstAt), m.bootID}
+	state := savedState{stateVersion, m.epoch, m.cumulativeBytes, m.log.listPositions(), new(m.log.newestFirstAt), m.bootID, m.cumulativeRequests}
 	return func() error {
 		content, err := json.Marshal(state)
 		if err != nil {
@@ -137,7 +138,7 @@ func (m *meter) removeState() error {
 func (m *meter) restartCounter() {
 	// Any JSON parser holds 53 bits exactly.
 	m.epoch = rand.Uint64N(1 << 53)
-	m.cumulativeBytes = 0
+	m.cumulativeBytes, m.cumulativeRequests = 0, 0
 }
 
 // read counts the log's new lines, and passes those of a session that are recent enough for steering to ship, in batches.
@@ -194,6 +195,7 @@ func (m *meter) countLine(now clock.Millis, text []byte) ([]byte, clock.Millis) 
 		return nil, 0
 	}
 	m.cumulativeBytes += byteCount
+	m.cumulativeRequests++
 	if now-at <= loadPeriod {
 		m.recentBytes[min(at, now)/loadStep] += byteCount
 	}

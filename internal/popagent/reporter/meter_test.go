@@ -123,6 +123,9 @@ func TestOldLineIsOnlyMeteredAndInvalidOneIsSkipped(t *testing.T) {
 	if loadKbps := f.computeLoadKbps(testTime); shipped != recent || f.cumulativeBytes != 501_000 || loadKbps != 1000 {
 		t.Errorf("shipped %q, with %d bytes and %d kbit/s; expected %q, 501000 and 1000", shipped, f.cumulativeBytes, loadKbps, recent)
 	}
+	if f.cumulativeRequests != 2 {
+		t.Errorf("the meter has %d requests, expected 2", f.cumulativeRequests)
+	}
 }
 
 func BenchmarkReadLog(b *testing.B) {

@@ -1,5 +1,3 @@
-// Package reporter runs beside a PoP's nginx. From the access log it makes the PoP's adverts and meter readings for the
-// pop-agents, and it ships the log's lines to the edges.
 package reporter
 
 import (
@@ -32,7 +30,8 @@ const (
 
 // Options are the inputs of Run.
 type Options struct {
-	Pop          string
+	Pop string
+	// CapacityKbps is 0 for a declared PoP, which gets no adverts.
 	CapacityKbps int64
 	// RampLimit is the share of CapacityKbps that may arrive in one admission window.
 	RampLimit float64
@@ -68,9 +67,9 @@ type reporter struct {
 
 // reading is the meter's value at one time.
 type reading struct {
-	at              clock.Millis
-	epoch           uint64
-	cumulativeBytes int64
+	at                                  clock.Millis
+	epoch                               uint64
+	cumulativeBytes, cumulativeRequests int64
 }
 
 // Run reports until ctx is done, or until the access log cannot be read.
@@ -99,9 +98,11 @@ func Run(ctx context.Context, options Options) error {
 		create := func(url string) *shipper { return newShipper(options.Pools.Client, url, options.Logger) }
 		r.poolShippers.Watch(ctx, options.Pools, options.Logger, create, func(ctx context.Context, next *shipper) { next.run(ctx) })
 	})
-	r.isNginxUp.Store(true)
-	r.probeNginx(ctx)
-	running.Go(func() { r.watchNginx(ctx) })
+	if options.CapacityKbps > 0 {
+		r.isNginxUp.Store(true)
+		r.probeNginx(ctx)
+		running.Go(func() { r.watchNginx(ctx) })
+	}
 	err = r.runTimers(ctx)
 	if r.saving != nil {
 		<-r.saving
@@ -144,7 +145,11 @@ func (r *reporter) sendReport(now clock.Millis) error {
 	metered := r.getReading()
 	report := telemetry.PopReport{
 		At: now, ValidFor: advertLifetime, LoadKbps: r.meter.computeLoadKbps(now),
-		CumulativeBytes: metered.cumulativeBytes, MeterEpoch: metered.epoch, MeteredAt: metered.at,
+		CumulativeBytes: metered.cumulativeBytes, CumulativeRequests: metered.cumulativeRequests,
+		MeterEpoch: metered.epoch, MeteredAt: metered.at, IsMeterOnly: r.CapacityKbps == 0,
+	}
+	if report.IsMeterOnly && metered.at == 0 {
+		return nil
 	}
 	if r.lastAdvertAt < now {
 		report.PreviousAt = r.lastAdvertAt
@@ -188,7 +193,7 @@ func (r *reporter) saveReading(now clock.Millis) {
 					}
 				}
 				saving <- next
-			}(r.saved, reading{now, r.meter.epoch, r.meter.cumulativeBytes})
+			}(r.saved, reading{now, r.meter.epoch, r.meter.cumulativeBytes, r.meter.cumulativeRequests})
 		}
 		select {
 		case next := <-r.saving:

@@ -130,14 +130,17 @@ func TestCancellationRestoresTheListedCeiling(t *testing.T) {
 	}
 }
 
-func TestResumeReplacesLostDecisionsWithTheLowestRung(t *testing.T) {
+func TestResumeKeepsTheListedCeilingsAndContinuesWithTheLowestRung(t *testing.T) {
 	var restored, copied Log
 	restored.Commit(buildRecord(1000, 3000))
 	copied.Commit(buildRecord(1000, 3000))
 	copied.Commit(buildRecord(2000, 1000))
 	restored.Resume(4, 5000, 5000)
-	copied.Apply(restored.BuildUpdate(0, copied.GetSequence()))
-	expectCeilings(t, &copied, map[clock.Millis]uint32{2500: 3000, 5000: 0})
+	// The leader repeats the whole log until it learns of its delivery.
+	for range 2 {
+		copied.Apply(restored.BuildUpdate(0, 2))
+		expectCeilings(t, &copied, map[clock.Millis]uint32{1500: 3000, 2500: 1000, 5000: 0})
+	}
 	if copied.GetSequence() != 5001 {
 		t.Errorf("sequence = %d, expected 5001", copied.GetSequence())
 	}

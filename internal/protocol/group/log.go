@@ -152,12 +152,18 @@ func (l *Log) BuildUpdate(shard topology.ShardID, known uint64) *message.GroupUp
 	if known < l.firstValidSequence || known > l.sequence {
 		known = 0
 	}
-	update := &message.GroupUpdate{Shard: uint32(shard), AfterSequence: known, CompleteUntilMs: int64(l.completeUntil), FirstValidSequence: l.firstValidSequence}
-	for _, history := range l.histories {
-		update.Decisions = append(update.Decisions, history[history.findAfter(known):]...)
+	return &message.GroupUpdate{
+		Shard: uint32(shard), AfterSequence: known, CompleteUntilMs: int64(l.completeUntil), FirstValidSequence: l.firstValidSequence, Decisions: l.ListAfter(known),
 	}
-	slices.SortFunc(update.Decisions, func(a, b *message.GroupDecision) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	return update
+}
+
+// ListAfter returns the decisions of all PoPs that follow sequence, in their order.
+func (l *Log) ListAfter(sequence uint64) (decisions []*message.GroupDecision) {
+	for _, history := range l.histories {
+		decisions = append(decisions, history[history.findAfter(sequence):]...)
+	}
+	slices.SortFunc(decisions, func(a, b *message.GroupDecision) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return decisions
 }
 
 // Apply adds update, which may be nil, unless it leaves a gap after l or has a lower sequence.
@@ -166,15 +172,28 @@ func (l *Log) Apply(update *message.GroupUpdate) {
 	if update == nil || update.AfterSequence > l.sequence || sequence < l.sequence && update.FirstValidSequence <= l.sequence {
 		return
 	}
+	replaced := *l
 	if update.AfterSequence == 0 {
 		*l = Log{}
 	}
 	for _, next := range update.Decisions {
 		if next.Sequence > l.sequence && next.Pop < uint32(topology.NoPop) {
+			if update.AfterSequence == 0 && next.Sequence >= update.FirstValidSequence {
+				l.keepLostDecisions(&replaced, topology.PopID(next.Pop), update.FirstValidSequence)
+			}
 			l.append(next)
 		}
 	}
 	l.completeUntil, l.firstValidSequence = clock.Millis(update.CompleteUntilMs), update.FirstValidSequence
+}
+
+// keepLostDecisions gives pop the decisions of replaced from before a restore, if the backup lacked some. Segments were listed under them.
+func (l *Log) keepLostDecisions(replaced *Log, pop topology.PopID, firstValidSequence uint64) {
+	history := replaced.GetHistory(pop)
+	history = slices.Clip(history[:history.findAfter(max(firstValidSequence, 1)-1)])
+	if restored := l.GetHistory(pop); len(restored) > 0 && history.GetNewest().GetSequence() > restored.GetNewest().Sequence {
+		l.histories[pop] = history
+	}
 }
 
 // IsRaise reports whether next may give some group a higher rung than previous, which may be nil.

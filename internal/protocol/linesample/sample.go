@@ -20,9 +20,10 @@ const (
 	// ExactCount is the number of lines up to which a sum is exact. Beyond it, the sum is unbiased, and its relative standard
 	// deviation is at most 1/sqrt(ExactCount-1), which is 1.1%.
 	ExactCount = 8192
-	// A budget window takes lines for maxDelay after its end, or for maxWindowCount windows if that is shorter.
-	maxDelay       = 2 * clock.Hour
-	maxWindowCount = 16
+	// A budget window takes lines for maxDelay after its end, or for maxWindowCount windows if that is shorter. CloudFront can
+	// deliver its standard log 24 h late.
+	maxDelay       = 25 * clock.Hour
+	maxWindowCount = 26
 	// maxLead is how far a CDN's clock may be ahead. Its lines wait for their window.
 	maxLead = clock.Minute
 	// retention is how long a closed window's lines are kept, so that a ledger that leads only then still counts them.
@@ -57,6 +58,8 @@ type Line struct {
 	Delivery uint32
 	// OffsetMs is the time of the request since the start of its budget window.
 	OffsetMs uint32
+	// LineCount is set in the entry for a whole delivery.
+	LineCount uint32
 }
 
 func (l Line) computePriority() float64 {

@@ -2,10 +2,12 @@ package linesample
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
 	"kiwara.example/steer/internal/base/numeric"
+	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -88,6 +90,20 @@ func (s *Set) SumBytes() map[Key]int64 {
 	return byteCounts
 }
 
+// CountLines returns the number of the lines whose bytes SumBytes has for key. It is exact if that is. A sample by size has few
+// of the small lines, such as playlists, so the lines per byte come from the deliveries.
+func (s *Set) CountLines(key Key) int64 {
+	total := s.totals[key]
+	if len(total.lines.lines) <= ExactCount {
+		return int64(len(total.lines.lines))
+	}
+	var lineCount, byteCount float64
+	for _, delivery := range total.deliveries.ListLines() {
+		lineCount, byteCount = lineCount+float64(delivery.LineCount), byteCount+float64(delivery.ByteCount)
+	}
+	return max(ExactCount, int64(math.Round(float64(total.SumBytes())*numeric.DivideOrZero(lineCount, byteCount))))
+}
+
 // EstimateShareBefore returns the share of the bytes of key that were requested less than offset after its window's start.
 func (s *Set) EstimateShareBefore(key Key, offset clock.Millis) float64 {
 	var earlierBytes, allBytes float64
@@ -100,10 +116,26 @@ func (s *Set) EstimateShareBefore(key Key, offset clock.Millis) float64 {
 	return numeric.DivideOrZero(earlierBytes, allBytes)
 }
 
+// FindNewestTime returns the end of the second of the newest sampled line of pop, or 0.
+func (s *Set) FindNewestTime(pop topology.PopID, windows topology.BudgetWindows) (newestAt clock.Millis) {
+	var newest *keyedTotal
+	for key, total := range s.totals {
+		if key.Pop == pop && (newest == nil || key.Window > newest.Window) {
+			newest = total
+		}
+	}
+	if newest != nil {
+		for _, line := range newest.lines.ListLines() {
+			newestAt = max(newestAt, windows.StartOf(newest.Window)+numeric.RoundUp(clock.Millis(line.OffsetMs), clock.Second))
+		}
+	}
+	return newestAt
+}
+
 // AddDelivery adds the lines of one request.
 func (s *Set) AddDelivery(key Key, lines []Line) {
 	total := s.openTotal(key)
-	var delivery Line
+	delivery := Line{LineCount: uint32(len(lines))}
 	for _, line := range lines {
 		delivery.Hash += line.Hash
 		delivery.ByteCount += line.ByteCount
@@ -195,6 +227,9 @@ func appendLine(encoded *message.LogLines, line Line) {
 	encoded.ByteCounts = append(encoded.ByteCounts, line.ByteCount)
 	encoded.Deliveries = append(encoded.Deliveries, line.Delivery)
 	encoded.OffsetsMs = append(encoded.OffsetsMs, line.OffsetMs)
+	if line.LineCount > 0 {
+		encoded.LineCounts = append(sliceutil.Extend(encoded.LineCounts, len(encoded.Hashes)-1), line.LineCount)
+	}
 }
 
 // MergeChanges adds the changes of another Set.
@@ -218,6 +253,9 @@ func (s *Set) addEncoded(total *keyedTotal, kind entryKind, encoded *message.Log
 		line := Line{Hash: encoded.Hashes[index], ByteCount: encoded.ByteCounts[index], Delivery: encoded.Deliveries[index]}
 		if index < len(encoded.OffsetsMs) {
 			line.OffsetMs = encoded.OffsetsMs[index]
+		}
+		if index < len(encoded.LineCounts) {
+			line.LineCount = encoded.LineCounts[index]
 		}
 		s.addEntry(total, kind, line)
 	}

@@ -49,5 +49,8 @@ func TestRepeatedDeliveriesSumExactlyAndOverlappingOnesClosely(t *testing.T) {
 		if actual := ledger.SumBytes()[Key{}]; math.Abs(float64(actual-byteCount)) > test.maxError*float64(byteCount) {
 			t.Errorf("%s: %d bytes, expected %d with a relative error of at most %v", name, actual, byteCount, test.maxError)
 		}
+		if actual := ledger.CountLines(Key{}); math.Abs(float64(actual)/float64(len(lines))-1) > test.maxError {
+			t.Errorf("%s: %d lines, expected %d with a relative error of at most %v", name, actual, len(lines), test.maxError)
+		}
 	}
 }

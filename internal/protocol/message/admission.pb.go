@@ -491,8 +491,12 @@ type TokenGrants struct {
 	// observed_clocks identifies the clocks of the edges that the agent has observed recently. It is set until the edge has
 	// accepted a grant, and then once a second.
 	ObservedClocks []uint32 `protobuf:"varint,20,rep,packed,name=observed_clocks,json=observedClocks,proto3" json:"observed_clocks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// inherited_pops are those that the sender has just taken over from their other agent. The edge asks it for their tokens.
+	InheritedPops []uint32 `protobuf:"varint,21,rep,packed,name=inherited_pops,json=inheritedPops,proto3" json:"inherited_pops,omitempty"`
+	// live_edges is set with observed_clocks, for those regions of the edge that have a pool.
+	LiveEdges     []*RegionEdges `protobuf:"bytes,22,rep,name=live_edges,json=liveEdges,proto3" json:"live_edges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenGrants) Reset() {
@@ -574,6 +578,73 @@ func (x *TokenGrants) GetObservedClocks() []uint32 {
 	return nil
 }
 
+func (x *TokenGrants) GetInheritedPops() []uint32 {
+	if x != nil {
+		return x.InheritedPops
+	}
+	return nil
+}
+
+func (x *TokenGrants) GetLiveEdges() []*RegionEdges {
+	if x != nil {
+		return x.LiveEdges
+	}
+	return nil
+}
+
+// RegionEdges lists, in ascending order, the clocks of the edges of one region that now request tokens.
+type RegionEdges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        uint32                 `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
+	Clocks        []uint32               `protobuf:"varint,2,rep,packed,name=clocks,proto3" json:"clocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionEdges) Reset() {
+	*x = RegionEdges{}
+	mi := &file_admission_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionEdges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionEdges) ProtoMessage() {}
+
+func (x *RegionEdges) ProtoReflect() protoreflect.Message {
+	mi := &file_admission_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionEdges.ProtoReflect.Descriptor instead.
+func (*RegionEdges) Descriptor() ([]byte, []int) {
+	return file_admission_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RegionEdges) GetRegion() uint32 {
+	if x != nil {
+		return x.Region
+	}
+	return 0
+}
+
+func (x *RegionEdges) GetClocks() []uint32 {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
 // EdgeHealth tells an edge's peers which roles it has reached recently.
 type EdgeHealth struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -594,7 +665,7 @@ type EdgeHealth struct {
 
 func (x *EdgeHealth) Reset() {
 	*x = EdgeHealth{}
-	mi := &file_admission_proto_msgTypes[5]
+	mi := &file_admission_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +677,7 @@ func (x *EdgeHealth) String() string {
 func (*EdgeHealth) ProtoMessage() {}
 
 func (x *EdgeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_admission_proto_msgTypes[5]
+	mi := &file_admission_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +690,7 @@ func (x *EdgeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeHealth.ProtoReflect.Descriptor instead.
 func (*EdgeHealth) Descriptor() ([]byte, []int) {
-	return file_admission_proto_rawDescGZIP(), []int{5}
+	return file_admission_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EdgeHealth) GetHasTokens() bool {
@@ -732,7 +803,7 @@ const file_admission_proto_rawDesc = "" +
 	"\n" +
 	"spare_kbps\x18\t \x01(\x03R\tspareKbps\x12%\n" +
 	"\x0elease_priority\x18\n" +
-	" \x01(\x03R\rleasePriorityJ\x04\b\x1e\x10\x1f\"\xb6\x02\n" +
+	" \x01(\x03R\rleasePriorityJ\x04\b\x1e\x10\x1f\"\x90\x03\n" +
 	"\vTokenGrants\x12)\n" +
 	"\x10edge_incarnation\x18\x01 \x01(\x06R\x0fedgeIncarnation\x12\x1d\n" +
 	"\n" +
@@ -741,7 +812,13 @@ const file_admission_proto_rawDesc = "" +
 	"\x11agent_incarnation\x18\x04 \x01(\x06R\x10agentIncarnation\x12$\n" +
 	"\x0eagent_start_ms\x18\x05 \x01(\x03R\fagentStartMs\x126\n" +
 	"\fnewest_peers\x18\x06 \x03(\v2\x13.steer.AgentProcessR\vnewestPeers\x12'\n" +
-	"\x0fobserved_clocks\x18\x14 \x03(\rR\x0eobservedClocks\"\xbb\x02\n" +
+	"\x0fobserved_clocks\x18\x14 \x03(\rR\x0eobservedClocks\x12%\n" +
+	"\x0einherited_pops\x18\x15 \x03(\rR\rinheritedPops\x121\n" +
+	"\n" +
+	"live_edges\x18\x16 \x03(\v2\x12.steer.RegionEdgesR\tliveEdges\"=\n" +
+	"\vRegionEdges\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\rR\x06region\x12\x16\n" +
+	"\x06clocks\x18\x02 \x03(\rR\x06clocks\"\xbb\x02\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
@@ -770,29 +847,31 @@ func file_admission_proto_rawDescGZIP() []byte {
 	return file_admission_proto_rawDescData
 }
 
-var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_admission_proto_goTypes = []any{
 	(*TokenRequest)(nil),   // 0: steer.TokenRequest
 	(*AgentProcess)(nil),   // 1: steer.AgentProcess
 	(*TokenRequests)(nil),  // 2: steer.TokenRequests
 	(*TokenGrant)(nil),     // 3: steer.TokenGrant
 	(*TokenGrants)(nil),    // 4: steer.TokenGrants
-	(*EdgeHealth)(nil),     // 5: steer.EdgeHealth
-	(*PopObservation)(nil), // 6: steer.PopObservation
-	(*PopSignal)(nil),      // 7: steer.PopSignal
+	(*RegionEdges)(nil),    // 5: steer.RegionEdges
+	(*EdgeHealth)(nil),     // 6: steer.EdgeHealth
+	(*PopObservation)(nil), // 7: steer.PopObservation
+	(*PopSignal)(nil),      // 8: steer.PopSignal
 }
 var file_admission_proto_depIdxs = []int32{
-	6, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
+	7, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
 	0, // 1: steer.TokenRequests.requests:type_name -> steer.TokenRequest
 	1, // 2: steer.TokenRequests.reached_agents:type_name -> steer.AgentProcess
-	7, // 3: steer.TokenGrant.signal:type_name -> steer.PopSignal
+	8, // 3: steer.TokenGrant.signal:type_name -> steer.PopSignal
 	3, // 4: steer.TokenGrants.grants:type_name -> steer.TokenGrant
 	1, // 5: steer.TokenGrants.newest_peers:type_name -> steer.AgentProcess
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 6: steer.TokenGrants.live_edges:type_name -> steer.RegionEdges
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_admission_proto_init() }
@@ -807,7 +886,7 @@ func file_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admission_proto_rawDesc), len(file_admission_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

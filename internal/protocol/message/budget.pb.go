@@ -101,9 +101,11 @@ type Audience struct {
 	NeededSeatRate int64 `protobuf:"varint,13,opt,name=needed_seat_rate,json=neededSeatRate,proto3" json:"needed_seat_rate,omitempty"`
 	EdgeCount      int64 `protobuf:"varint,14,opt,name=edge_count,json=edgeCount,proto3" json:"edge_count,omitempty"`
 	// pops is in ascending order.
-	Pops          []*PopUse `protobuf:"bytes,15,rep,name=pops,proto3" json:"pops,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pops []*PopUse `protobuf:"bytes,15,rep,name=pops,proto3" json:"pops,omitempty"`
+	// passive_floor_rate is the part of gated_floor_rate whose players do not poll.
+	PassiveFloorRate int64 `protobuf:"varint,30,opt,name=passive_floor_rate,json=passiveFloorRate,proto3" json:"passive_floor_rate,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Audience) Reset() {
@@ -241,12 +243,21 @@ func (x *Audience) GetPops() []*PopUse {
 	return nil
 }
 
+func (x *Audience) GetPassiveFloorRate() int64 {
+	if x != nil {
+		return x.PassiveFloorRate
+	}
+	return 0
+}
+
 // PopUse is the part of an Audience on one PoP.
 type PopUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pop   uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
 	// used_kbps is the mean billed bitrate of the rungs that the active sessions play.
 	UsedKbps int64 `protobuf:"varint,2,opt,name=used_kbps,json=usedKbps,proto3" json:"used_kbps,omitempty"`
+	// fee_kbps is included in used_kbps. It is the bitrate that costs as much as their requests.
+	FeeKbps int64 `protobuf:"varint,300,opt,name=fee_kbps,json=feeKbps,proto3" json:"fee_kbps,omitempty"`
 	// sold_rate is what the grants of all sessions permit above their floors.
 	SoldRate int64 `protobuf:"varint,3,opt,name=sold_rate,json=soldRate,proto3" json:"sold_rate,omitempty"`
 	// exposed_rate is what the sessions would add to their floors if their gate were removed.
@@ -302,6 +313,13 @@ func (x *PopUse) GetUsedKbps() int64 {
 	return 0
 }
 
+func (x *PopUse) GetFeeKbps() int64 {
+	if x != nil {
+		return x.FeeKbps
+	}
+	return 0
+}
+
 func (x *PopUse) GetSoldRate() int64 {
 	if x != nil {
 		return x.SoldRate
@@ -341,9 +359,7 @@ type ArrivalSums struct {
 	ManifestCount int64 `protobuf:"varint,4,opt,name=manifest_count,json=manifestCount,proto3" json:"manifest_count,omitempty"`
 	ManifestRate  int64 `protobuf:"varint,5,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
 	// pops is in ascending order.
-	Pops []*PopArrivals `protobuf:"bytes,6,rep,name=pops,proto3" json:"pops,omitempty"`
-	// departed_rate is the floors of the active sessions that have stopped reporting to an edge that runs.
-	DepartedRate  int64 `protobuf:"varint,7,opt,name=departed_rate,json=departedRate,proto3" json:"departed_rate,omitempty"`
+	Pops          []*PopArrivals `protobuf:"bytes,6,rep,name=pops,proto3" json:"pops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,20 +436,15 @@ func (x *ArrivalSums) GetPops() []*PopArrivals {
 	return nil
 }
 
-func (x *ArrivalSums) GetDepartedRate() int64 {
-	if x != nil {
-		return x.DepartedRate
-	}
-	return 0
-}
-
 // PopArrivals is the part of an ArrivalSums on one PoP.
 type PopArrivals struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Pop       uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
 	FloorRate int64                  `protobuf:"varint,2,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
 	// unseen_rate is the part of manifest_rate that will not report, less the sessions that do after all.
-	UnseenRate    int64 `protobuf:"varint,3,opt,name=unseen_rate,json=unseenRate,proto3" json:"unseen_rate,omitempty"`
+	UnseenRate int64 `protobuf:"varint,3,opt,name=unseen_rate,json=unseenRate,proto3" json:"unseen_rate,omitempty"`
+	// departed_rate is the floors of the active sessions that have stopped reporting to an edge that runs.
+	DepartedRate  int64 `protobuf:"varint,4,opt,name=departed_rate,json=departedRate,proto3" json:"departed_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,13 +500,20 @@ func (x *PopArrivals) GetUnseenRate() int64 {
 	return 0
 }
 
+func (x *PopArrivals) GetDepartedRate() int64 {
+	if x != nil {
+		return x.DepartedRate
+	}
+	return 0
+}
+
 // BudgetTerms is the ledger's policy for all edges. The cap depends on none of it.
 type BudgetTerms struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RoundAtMs int64                  `protobuf:"varint,1,opt,name=round_at_ms,json=roundAtMs,proto3" json:"round_at_ms,omitempty"`
 	// idle_length_ms is how long a session keeps its floor without a download.
 	IdleLengthMs int64 `protobuf:"varint,2,opt,name=idle_length_ms,json=idleLengthMs,proto3" json:"idle_length_ms,omitempty"`
-	// viewer_rate is the mean cost of a joiner's manifest.
+	// viewer_rate is what the cap pays for the mean joiner without a ceiling, and for the mean member of a group.
 	ViewerRate int64 `protobuf:"varint,3,opt,name=viewer_rate,json=viewerRate,proto3" json:"viewer_rate,omitempty"`
 	// reserved_share is the part of the money that the audience takes at its floors and manifests.
 	ReservedShare float64 `protobuf:"fixed64,4,opt,name=reserved_share,json=reservedShare,proto3" json:"reserved_share,omitempty"`
@@ -505,9 +523,11 @@ type BudgetTerms struct {
 	// pace_share is 0, or the part of the requested ceilings that the pace permits while no shard follows the spend price.
 	PaceShare float64 `protobuf:"fixed64,7,opt,name=pace_share,json=paceShare,proto3" json:"pace_share,omitempty"`
 	// receipt is an encoded Receipt.
-	Receipt       []byte `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Receipt []byte `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// unforecast_share is the part of the regions' expected_viewers for which viewer_rate leaves no money.
+	UnforecastShare float64 `protobuf:"fixed64,9,opt,name=unforecast_share,json=unforecastShare,proto3" json:"unforecast_share,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BudgetTerms) Reset() {
@@ -596,6 +616,13 @@ func (x *BudgetTerms) GetReceipt() []byte {
 	return nil
 }
 
+func (x *BudgetTerms) GetUnforecastShare() float64 {
+	if x != nil {
+		return x.UnforecastShare
+	}
+	return 0
+}
+
 // CreditRequest goes from an edge to the replicas of one shard.
 type CreditRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -613,8 +640,10 @@ type CreditRequest struct {
 	Arrivals *ArrivalSums `protobuf:"bytes,9,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
 	// accepted_request_ms is the request_ms of the last Credit that it has accepted.
 	AcceptedRequestMs int64 `protobuf:"varint,10,opt,name=accepted_request_ms,json=acceptedRequestMs,proto3" json:"accepted_request_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// is_final means that the process stops. It has given up its unused seats, and accepts no further Credit.
+	IsFinal       bool `protobuf:"varint,11,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreditRequest) Reset() {
@@ -715,6 +744,13 @@ func (x *CreditRequest) GetAcceptedRequestMs() int64 {
 		return x.AcceptedRequestMs
 	}
 	return 0
+}
+
+func (x *CreditRequest) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
 }
 
 // Credit is a shard's committed reply to a CreditRequest. An edge accepts it once.
@@ -1000,8 +1036,10 @@ type Slice struct {
 	// Only an edge with settings_version or later may buy from it. rise_factor is the rise of the costs since the previous Slice.
 	SettingsVersion uint64  `protobuf:"varint,6,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	RiseFactor      float64 `protobuf:"fixed64,7,opt,name=rise_factor,json=riseFactor,proto3" json:"rise_factor,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// seat_rate is the seats that the shard and its buyers may hold together.
+	SeatRate      int64 `protobuf:"varint,8,opt,name=seat_rate,json=seatRate,proto3" json:"seat_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Slice) Reset() {
@@ -1079,6 +1117,13 @@ func (x *Slice) GetSettingsVersion() uint64 {
 func (x *Slice) GetRiseFactor() float64 {
 	if x != nil {
 		return x.RiseFactor
+	}
+	return 0
+}
+
+func (x *Slice) GetSeatRate() int64 {
+	if x != nil {
+		return x.SeatRate
 	}
 	return 0
 }
@@ -1165,7 +1210,12 @@ type Escrow struct {
 	// allocated_seat_rate is cumulative.
 	AllocatedSeatRate int64 `protobuf:"varint,4,opt,name=allocated_seat_rate,json=allocatedSeatRate,proto3" json:"allocated_seat_rate,omitempty"`
 	// arrivals is those that the edges have been told to drop, and that the ledger has not acknowledged.
-	Arrivals      *ArrivalSums `protobuf:"bytes,5,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	Arrivals *ArrivalSums `protobuf:"bytes,5,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	// holdings sums the edges' last requests, for a next leader that some of them do not reach. It has only sent_at_ms, pool_rate, and
+	// the audience's seat_rate and edge_count.
+	Holdings *CreditRequest `protobuf:"bytes,6,opt,name=holdings,proto3" json:"holdings,omitempty"`
+	// edge_mask is a Bloom filter of the names of those edges.
+	EdgeMask      uint64 `protobuf:"fixed64,7,opt,name=edge_mask,json=edgeMask,proto3" json:"edge_mask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,6 +1285,20 @@ func (x *Escrow) GetArrivals() *ArrivalSums {
 	return nil
 }
 
+func (x *Escrow) GetHoldings() *CreditRequest {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+func (x *Escrow) GetEdgeMask() uint64 {
+	if x != nil {
+		return x.EdgeMask
+	}
+	return 0
+}
+
 // MeterReading is a PoP's cumulative byte counter.
 type MeterReading struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1242,6 +1306,8 @@ type MeterReading struct {
 	MeteredAtMs     int64                  `protobuf:"varint,2,opt,name=metered_at_ms,json=meteredAtMs,proto3" json:"metered_at_ms,omitempty"`
 	CumulativeBytes int64                  `protobuf:"varint,3,opt,name=cumulative_bytes,json=cumulativeBytes,proto3" json:"cumulative_bytes,omitempty"`
 	MeterEpoch      uint64                 `protobuf:"varint,4,opt,name=meter_epoch,json=meterEpoch,proto3" json:"meter_epoch,omitempty"`
+	// cumulative_requests is 0 if the PoP does not count them.
+	CumulativeRequests int64 `protobuf:"varint,300,opt,name=cumulative_requests,json=cumulativeRequests,proto3" json:"cumulative_requests,omitempty"`
 	// capacity_kbps is the highest capacity or load that the pop-agent knows of the PoP, or 0.
 	CapacityKbps int64 `protobuf:"varint,20,opt,name=capacity_kbps,json=capacityKbps,proto3" json:"capacity_kbps,omitempty"`
 	// restarted_at_ms is set only in window_baselines. It is the time of the pop-agent's last reading before the counter last
@@ -1307,6 +1373,13 @@ func (x *MeterReading) GetCumulativeBytes() int64 {
 func (x *MeterReading) GetMeterEpoch() uint64 {
 	if x != nil {
 		return x.MeterEpoch
+	}
+	return 0
+}
+
+func (x *MeterReading) GetCumulativeRequests() int64 {
+	if x != nil {
+		return x.CumulativeRequests
 	}
 	return 0
 }
@@ -1491,10 +1564,12 @@ type SpendPrice struct {
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	IssuedAtMs int64                  `protobuf:"varint,2,opt,name=issued_at_ms,json=issuedAtMs,proto3" json:"issued_at_ms,omitempty"`
 	// oldest_ms is the time of the oldest measurement behind target_kbps.
-	OldestMs      int64   `protobuf:"varint,3,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
-	TargetKbps    float64 `protobuf:"fixed64,4,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OldestMs   int64   `protobuf:"varint,3,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	TargetKbps float64 `protobuf:"fixed64,4,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
+	// provider_preferences says, from 0 to 1, how much each provider's contract needs more traffic. It is empty without such contracts.
+	ProviderPreferences []float64 `protobuf:"fixed64,300,rep,packed,name=provider_preferences,json=providerPreferences,proto3" json:"provider_preferences,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SpendPrice) Reset() {
@@ -1555,6 +1630,13 @@ func (x *SpendPrice) GetTargetKbps() float64 {
 	return 0
 }
 
+func (x *SpendPrice) GetProviderPreferences() []float64 {
+	if x != nil {
+		return x.ProviderPreferences
+	}
+	return nil
+}
+
 var File_budget_proto protoreflect.FileDescriptor
 
 const file_budget_proto_rawDesc = "" +
@@ -1562,7 +1644,7 @@ const file_budget_proto_rawDesc = "" +
 	"\fbudget.proto\x12\x05steer\"D\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
-	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xa5\x04\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xd3\x04\n" +
 	"\bAudience\x12!\n" +
 	"\fviewer_count\x18\x01 \x01(\x03R\vviewerCount\x12\x1d\n" +
 	"\n" +
@@ -1582,15 +1664,17 @@ const file_budget_proto_rawDesc = "" +
 	"\x10needed_seat_rate\x18\r \x01(\x03R\x0eneededSeatRate\x12\x1d\n" +
 	"\n" +
 	"edge_count\x18\x0e \x01(\x03R\tedgeCount\x12!\n" +
-	"\x04pops\x18\x0f \x03(\v2\r.steer.PopUseR\x04pops\"\xbb\x01\n" +
+	"\x04pops\x18\x0f \x03(\v2\r.steer.PopUseR\x04pops\x12,\n" +
+	"\x12passive_floor_rate\x18\x1e \x01(\x03R\x10passiveFloorRate\"\xd7\x01\n" +
 	"\x06PopUse\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
-	"\tused_kbps\x18\x02 \x01(\x03R\busedKbps\x12\x1b\n" +
+	"\tused_kbps\x18\x02 \x01(\x03R\busedKbps\x12\x1a\n" +
+	"\bfee_kbps\x18\xac\x02 \x01(\x03R\afeeKbps\x12\x1b\n" +
 	"\tsold_rate\x18\x03 \x01(\x03R\bsoldRate\x12!\n" +
 	"\fexposed_rate\x18\x04 \x01(\x03R\vexposedRate\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x05 \x01(\x03R\tfloorRate\x12#\n" +
-	"\rmanifest_rate\x18\x06 \x01(\x03R\fmanifestRate\"\x84\x02\n" +
+	"\rmanifest_rate\x18\x06 \x01(\x03R\fmanifestRate\"\xe5\x01\n" +
 	"\vArrivalSums\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12\x1d\n" +
@@ -1598,14 +1682,14 @@ const file_budget_proto_rawDesc = "" +
 	"floor_rate\x18\x03 \x01(\x03R\tfloorRate\x12%\n" +
 	"\x0emanifest_count\x18\x04 \x01(\x03R\rmanifestCount\x12#\n" +
 	"\rmanifest_rate\x18\x05 \x01(\x03R\fmanifestRate\x12&\n" +
-	"\x04pops\x18\x06 \x03(\v2\x12.steer.PopArrivalsR\x04pops\x12#\n" +
-	"\rdeparted_rate\x18\a \x01(\x03R\fdepartedRate\"_\n" +
+	"\x04pops\x18\x06 \x03(\v2\x12.steer.PopArrivalsR\x04popsJ\x04\b\a\x10\b\"\x84\x01\n" +
 	"\vPopArrivals\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12\x1f\n" +
 	"\vunseen_rate\x18\x03 \x01(\x03R\n" +
-	"unseenRate\"\x90\x02\n" +
+	"unseenRate\x12#\n" +
+	"\rdeparted_rate\x18\x04 \x01(\x03R\fdepartedRate\"\xbb\x02\n" +
 	"\vBudgetTerms\x12\x1e\n" +
 	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12$\n" +
 	"\x0eidle_length_ms\x18\x02 \x01(\x03R\fidleLengthMs\x12\x1f\n" +
@@ -1617,7 +1701,8 @@ const file_budget_proto_rawDesc = "" +
 	"\troom_rate\x18\x06 \x01(\x03R\broomRate\x12\x1d\n" +
 	"\n" +
 	"pace_share\x18\a \x01(\x01R\tpaceShare\x12\x18\n" +
-	"\areceipt\x18\b \x01(\fR\areceipt\"\x89\x03\n" +
+	"\areceipt\x18\b \x01(\fR\areceipt\x12)\n" +
+	"\x10unforecast_share\x18\t \x01(\x01R\x0funforecastShare\"\xa4\x03\n" +
 	"\rCreditRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\"\n" +
@@ -1630,7 +1715,8 @@ const file_budget_proto_rawDesc = "" +
 	"\baudience\x18\b \x01(\v2\x0f.steer.AudienceR\baudience\x12.\n" +
 	"\barrivals\x18\t \x01(\v2\x12.steer.ArrivalSumsR\barrivals\x12.\n" +
 	"\x13accepted_request_ms\x18\n" +
-	" \x01(\x03R\x11acceptedRequestMs\"\xca\x02\n" +
+	" \x01(\x03R\x11acceptedRequestMs\x12\x19\n" +
+	"\bis_final\x18\v \x01(\bR\aisFinal\"\xca\x02\n" +
 	"\x06Credit\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -1660,7 +1746,7 @@ const file_budget_proto_rawDesc = "" +
 	"\x04held\x18\f \x01(\v2\x0f.steer.ScheduleR\x04held\x12\x1d\n" +
 	"\n" +
 	"seat_limit\x18\r \x01(\x03R\tseatLimit\x120\n" +
-	"\x14unreported_seat_rate\x18\x0e \x01(\x03R\x12unreportedSeatRate\"\x81\x02\n" +
+	"\x14unreported_seat_rate\x18\x0e \x01(\x03R\x12unreportedSeatRate\"\x9e\x02\n" +
 	"\x05Slice\x12 \n" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\x18\n" +
@@ -1671,26 +1757,30 @@ const file_budget_proto_rawDesc = "" +
 	"\x0evalid_until_ms\x18\x05 \x01(\x03R\fvalidUntilMs\x12)\n" +
 	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vrise_factor\x18\a \x01(\x01R\n" +
-	"riseFactor\"\x9d\x01\n" +
+	"riseFactor\x12\x1b\n" +
+	"\tseat_rate\x18\b \x01(\x03R\bseatRate\"\x9d\x01\n" +
 	"\n" +
 	"SliceReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\x05slice\x18\x02 \x01(\v2\f.steer.SliceR\x05slice\x12+\n" +
 	"\x11arrivals_sequence\x18\x03 \x01(\x03R\x10arrivalsSequence\x12(\n" +
-	"\x05terms\x18\x04 \x01(\v2\x12.steer.BudgetTermsR\x05terms\"\xdd\x01\n" +
+	"\x05terms\x18\x04 \x01(\v2\x12.steer.BudgetTermsR\x05terms\"\xac\x02\n" +
 	"\x06Escrow\x12 \n" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\"\n" +
 	"\x05slice\x18\x02 \x01(\v2\f.steer.SliceR\x05slice\x12-\n" +
 	"\tallocated\x18\x03 \x01(\v2\x0f.steer.ScheduleR\tallocated\x12.\n" +
 	"\x13allocated_seat_rate\x18\x04 \x01(\x03R\x11allocatedSeatRate\x12.\n" +
-	"\barrivals\x18\x05 \x01(\v2\x12.steer.ArrivalSumsR\barrivals\"\x87\x02\n" +
+	"\barrivals\x18\x05 \x01(\v2\x12.steer.ArrivalSumsR\barrivals\x120\n" +
+	"\bholdings\x18\x06 \x01(\v2\x14.steer.CreditRequestR\bholdings\x12\x1b\n" +
+	"\tedge_mask\x18\a \x01(\x06R\bedgeMask\"\xb9\x02\n" +
 	"\fMeterReading\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\"\n" +
 	"\rmetered_at_ms\x18\x02 \x01(\x03R\vmeteredAtMs\x12)\n" +
 	"\x10cumulative_bytes\x18\x03 \x01(\x03R\x0fcumulativeBytes\x12\x1f\n" +
 	"\vmeter_epoch\x18\x04 \x01(\x04R\n" +
-	"meterEpoch\x12#\n" +
+	"meterEpoch\x120\n" +
+	"\x13cumulative_requests\x18\xac\x02 \x01(\x03R\x12cumulativeRequests\x12#\n" +
 	"\rcapacity_kbps\x18\x14 \x01(\x03R\fcapacityKbps\x12&\n" +
 	"\x0frestarted_at_ms\x182 \x01(\x03R\rrestartedAtMs\x12(\n" +
 	"\x10stalled_since_ms\x183 \x01(\x03R\x0estalledSinceMs\"\xb8\x01\n" +
@@ -1705,7 +1795,7 @@ const file_budget_proto_rawDesc = "" +
 	"\ftargets_kbps\x18\x04 \x03(\x01R\vtargetsKbps\x12\x1d\n" +
 	"\n" +
 	"spend_kbps\x18\x05 \x03(\x01R\tspendKbps\x12%\n" +
-	"\x0etransient_kbps\x18\x06 \x01(\x01R\rtransientKbps\"\x82\x01\n" +
+	"\x0etransient_kbps\x18\x06 \x01(\x01R\rtransientKbps\"\xb6\x01\n" +
 	"\n" +
 	"SpendPrice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
@@ -1713,7 +1803,8 @@ const file_budget_proto_rawDesc = "" +
 	"issuedAtMs\x12\x1b\n" +
 	"\toldest_ms\x18\x03 \x01(\x03R\boldestMs\x12\x1f\n" +
 	"\vtarget_kbps\x18\x04 \x01(\x01R\n" +
-	"targetKbpsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"targetKbps\x122\n" +
+	"\x14provider_preferences\x18\xac\x02 \x03(\x01R\x13providerPreferencesB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_budget_proto_rawDescOnce sync.Once
@@ -1765,13 +1856,14 @@ var file_budget_proto_depIdxs = []int32{
 	9,  // 15: steer.Escrow.slice:type_name -> steer.Slice
 	0,  // 16: steer.Escrow.allocated:type_name -> steer.Schedule
 	3,  // 17: steer.Escrow.arrivals:type_name -> steer.ArrivalSums
-	12, // 18: steer.MeterReadings.readings:type_name -> steer.MeterReading
-	12, // 19: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	6,  // 18: steer.Escrow.holdings:type_name -> steer.CreditRequest
+	12, // 19: steer.MeterReadings.readings:type_name -> steer.MeterReading
+	12, // 20: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_budget_proto_init() }

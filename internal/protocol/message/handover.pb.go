@@ -21,32 +21,43 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// AgentSnapshot goes from a stopping pop-agent to the other agent of its PoPs, which stores it for the successor.
-type AgentSnapshot struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// peer_incarnation is the one process that may store the snapshot. It is 0 until the sender has a receipt.
-	PeerIncarnation uint64 `protobuf:"fixed64,1,opt,name=peer_incarnation,json=peerIncarnation,proto3" json:"peer_incarnation,omitempty"`
-	// stopped_at_ms is when the sender stopped admitting viewers, for good.
-	StoppedAtMs   int64          `protobuf:"varint,2,opt,name=stopped_at_ms,json=stoppedAtMs,proto3" json:"stopped_at_ms,omitempty"`
-	Pops          []*PopHandover `protobuf:"bytes,3,rep,name=pops,proto3" json:"pops,omitempty"`
+// AgentMirror goes from a pop-agent to each agent with which it shares a PoP. It replaces the sender's earlier ones.
+type AgentMirror struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// peer_incarnation is the one process that may store the mirror.
+	PeerIncarnation uint64      `protobuf:"fixed64,2,opt,name=peer_incarnation,json=peerIncarnation,proto3" json:"peer_incarnation,omitempty"`
+	SentAtMs        int64       `protobuf:"varint,3,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	SettingsVersion uint64      `protobuf:"varint,4,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	Term            *MirrorTerm `protobuf:"bytes,5,opt,name=term,proto3" json:"term,omitempty"`
+	// mirrored may be inherited with the verdict of the term's witness, and released at once.
+	Mirrored []*PopHandover `protobuf:"bytes,6,rep,name=mirrored,proto3" json:"mirrored,omitempty"`
+	Released []*PopHandover `protobuf:"bytes,7,rep,name=released,proto3" json:"released,omitempty"`
+	// acked_at_ms is the time of the newest mirror whose acknowledgement the sender has.
+	AckedAtMs  int64 `protobuf:"varint,8,opt,name=acked_at_ms,json=ackedAtMs,proto3" json:"acked_at_ms,omitempty"`
+	IsStopping bool  `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// release_count counts all releases of the sender to this peer, of which released has the newest.
+	ReleaseCount uint64 `protobuf:"varint,10,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
+	// admitting_pops are those that the sender can admit to without a takeover, mirrored or not.
+	AdmittingPops []uint32 `protobuf:"varint,11,rep,packed,name=admitting_pops,json=admittingPops,proto3" json:"admitting_pops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AgentSnapshot) Reset() {
-	*x = AgentSnapshot{}
+func (x *AgentMirror) Reset() {
+	*x = AgentMirror{}
 	mi := &file_handover_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AgentSnapshot) String() string {
+func (x *AgentMirror) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AgentSnapshot) ProtoMessage() {}
+func (*AgentMirror) ProtoMessage() {}
 
-func (x *AgentSnapshot) ProtoReflect() protoreflect.Message {
+func (x *AgentMirror) ProtoReflect() protoreflect.Message {
 	mi := &file_handover_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -58,56 +69,113 @@ func (x *AgentSnapshot) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AgentSnapshot.ProtoReflect.Descriptor instead.
-func (*AgentSnapshot) Descriptor() ([]byte, []int) {
+// Deprecated: Use AgentMirror.ProtoReflect.Descriptor instead.
+func (*AgentMirror) Descriptor() ([]byte, []int) {
 	return file_handover_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *AgentSnapshot) GetPeerIncarnation() uint64 {
+func (x *AgentMirror) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *AgentMirror) GetPeerIncarnation() uint64 {
 	if x != nil {
 		return x.PeerIncarnation
 	}
 	return 0
 }
 
-func (x *AgentSnapshot) GetStoppedAtMs() int64 {
+func (x *AgentMirror) GetSentAtMs() int64 {
 	if x != nil {
-		return x.StoppedAtMs
+		return x.SentAtMs
 	}
 	return 0
 }
 
-func (x *AgentSnapshot) GetPops() []*PopHandover {
+func (x *AgentMirror) GetSettingsVersion() uint64 {
 	if x != nil {
-		return x.Pops
+		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *AgentMirror) GetTerm() *MirrorTerm {
+	if x != nil {
+		return x.Term
 	}
 	return nil
 }
 
-// AgentReceipt is the reply to an AgentSnapshot.
-type AgentReceipt struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	PeerIncarnation uint64                 `protobuf:"fixed64,1,opt,name=peer_incarnation,json=peerIncarnation,proto3" json:"peer_incarnation,omitempty"`
-	// stopped_at_ms is that of the snapshot that the peer has.
-	StoppedAtMs   int64 `protobuf:"varint,2,opt,name=stopped_at_ms,json=stoppedAtMs,proto3" json:"stopped_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+func (x *AgentMirror) GetMirrored() []*PopHandover {
+	if x != nil {
+		return x.Mirrored
+	}
+	return nil
 }
 
-func (x *AgentReceipt) Reset() {
-	*x = AgentReceipt{}
+func (x *AgentMirror) GetReleased() []*PopHandover {
+	if x != nil {
+		return x.Released
+	}
+	return nil
+}
+
+func (x *AgentMirror) GetAckedAtMs() int64 {
+	if x != nil {
+		return x.AckedAtMs
+	}
+	return 0
+}
+
+func (x *AgentMirror) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
+}
+
+func (x *AgentMirror) GetReleaseCount() uint64 {
+	if x != nil {
+		return x.ReleaseCount
+	}
+	return 0
+}
+
+func (x *AgentMirror) GetAdmittingPops() []uint32 {
+	if x != nil {
+		return x.AdmittingPops
+	}
+	return nil
+}
+
+// MirrorTerm names the process that decides whether the mirrors of one period are inherited.
+type MirrorTerm struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	GrantorIncarnation uint64                 `protobuf:"fixed64,1,opt,name=grantor_incarnation,json=grantorIncarnation,proto3" json:"grantor_incarnation,omitempty"`
+	Number             uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Witness            string                 `protobuf:"bytes,3,opt,name=witness,proto3" json:"witness,omitempty"`
+	WitnessIncarnation uint64                 `protobuf:"fixed64,4,opt,name=witness_incarnation,json=witnessIncarnation,proto3" json:"witness_incarnation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *MirrorTerm) Reset() {
+	*x = MirrorTerm{}
 	mi := &file_handover_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AgentReceipt) String() string {
+func (x *MirrorTerm) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AgentReceipt) ProtoMessage() {}
+func (*MirrorTerm) ProtoMessage() {}
 
-func (x *AgentReceipt) ProtoReflect() protoreflect.Message {
+func (x *MirrorTerm) ProtoReflect() protoreflect.Message {
 	mi := &file_handover_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -119,47 +187,67 @@ func (x *AgentReceipt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AgentReceipt.ProtoReflect.Descriptor instead.
-func (*AgentReceipt) Descriptor() ([]byte, []int) {
+// Deprecated: Use MirrorTerm.ProtoReflect.Descriptor instead.
+func (*MirrorTerm) Descriptor() ([]byte, []int) {
 	return file_handover_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *AgentReceipt) GetPeerIncarnation() uint64 {
+func (x *MirrorTerm) GetGrantorIncarnation() uint64 {
 	if x != nil {
-		return x.PeerIncarnation
+		return x.GrantorIncarnation
 	}
 	return 0
 }
 
-func (x *AgentReceipt) GetStoppedAtMs() int64 {
+func (x *MirrorTerm) GetNumber() uint64 {
 	if x != nil {
-		return x.StoppedAtMs
+		return x.Number
 	}
 	return 0
 }
 
-// AgentClaim asks for the snapshot of a starting pop-agent's predecessor.
-type AgentClaim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+func (x *MirrorTerm) GetWitness() string {
+	if x != nil {
+		return x.Witness
+	}
+	return ""
+}
+
+func (x *MirrorTerm) GetWitnessIncarnation() uint64 {
+	if x != nil {
+		return x.WitnessIncarnation
+	}
+	return 0
+}
+
+// AgentMirrorAck is the reply to an AgentMirror.
+type AgentMirrorAck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// incarnation is the sender's. grantor_incarnation and sent_at_ms are those of the mirror.
+	Incarnation        uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	GrantorIncarnation uint64 `protobuf:"fixed64,2,opt,name=grantor_incarnation,json=grantorIncarnation,proto3" json:"grantor_incarnation,omitempty"`
+	SentAtMs           int64  `protobuf:"varint,3,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	IsStored           bool   `protobuf:"varint,4,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
+	// inherited_term is the newest one that the sender has won.
+	InheritedTerm *MirrorTerm `protobuf:"bytes,5,opt,name=inherited_term,json=inheritedTerm,proto3" json:"inherited_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AgentClaim) Reset() {
-	*x = AgentClaim{}
+func (x *AgentMirrorAck) Reset() {
+	*x = AgentMirrorAck{}
 	mi := &file_handover_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AgentClaim) String() string {
+func (x *AgentMirrorAck) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AgentClaim) ProtoMessage() {}
+func (*AgentMirrorAck) ProtoMessage() {}
 
-func (x *AgentClaim) ProtoReflect() protoreflect.Message {
+func (x *AgentMirrorAck) ProtoReflect() protoreflect.Message {
 	mi := &file_handover_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -171,41 +259,70 @@ func (x *AgentClaim) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AgentClaim.ProtoReflect.Descriptor instead.
-func (*AgentClaim) Descriptor() ([]byte, []int) {
+// Deprecated: Use AgentMirrorAck.ProtoReflect.Descriptor instead.
+func (*AgentMirrorAck) Descriptor() ([]byte, []int) {
 	return file_handover_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *AgentClaim) GetIncarnation() uint64 {
+func (x *AgentMirrorAck) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-// AgentClaimReply is the reply to an AgentClaim. Only the first incarnation that claims a snapshot gets its pops.
-type AgentClaimReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Pops          []*PopHandover         `protobuf:"bytes,2,rep,name=pops,proto3" json:"pops,omitempty"`
+func (x *AgentMirrorAck) GetGrantorIncarnation() uint64 {
+	if x != nil {
+		return x.GrantorIncarnation
+	}
+	return 0
+}
+
+func (x *AgentMirrorAck) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
+}
+
+func (x *AgentMirrorAck) GetIsStored() bool {
+	if x != nil {
+		return x.IsStored
+	}
+	return false
+}
+
+func (x *AgentMirrorAck) GetInheritedTerm() *MirrorTerm {
+	if x != nil {
+		return x.InheritedTerm
+	}
+	return nil
+}
+
+// WitnessQuery asks a third pop-agent to decide term in favor of claimant. Without a term it only tests that agent.
+type WitnessQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  *MirrorTerm            `protobuf:"bytes,1,opt,name=term,proto3" json:"term,omitempty"`
+	// claimant is 0 in the first query, whose reply proves that the sender will get the verdict.
+	Claimant      uint64 `protobuf:"fixed64,2,opt,name=claimant,proto3" json:"claimant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AgentClaimReply) Reset() {
-	*x = AgentClaimReply{}
+func (x *WitnessQuery) Reset() {
+	*x = WitnessQuery{}
 	mi := &file_handover_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AgentClaimReply) String() string {
+func (x *WitnessQuery) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AgentClaimReply) ProtoMessage() {}
+func (*WitnessQuery) ProtoMessage() {}
 
-func (x *AgentClaimReply) ProtoReflect() protoreflect.Message {
+func (x *WitnessQuery) ProtoReflect() protoreflect.Message {
 	mi := &file_handover_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -217,23 +334,85 @@ func (x *AgentClaimReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AgentClaimReply.ProtoReflect.Descriptor instead.
-func (*AgentClaimReply) Descriptor() ([]byte, []int) {
+// Deprecated: Use WitnessQuery.ProtoReflect.Descriptor instead.
+func (*WitnessQuery) Descriptor() ([]byte, []int) {
 	return file_handover_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *AgentClaimReply) GetIncarnation() uint64 {
+func (x *WitnessQuery) GetTerm() *MirrorTerm {
+	if x != nil {
+		return x.Term
+	}
+	return nil
+}
+
+func (x *WitnessQuery) GetClaimant() uint64 {
+	if x != nil {
+		return x.Claimant
+	}
+	return 0
+}
+
+// WitnessReply is the reply to a WitnessQuery.
+type WitnessReply struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Term        *MirrorTerm            `protobuf:"bytes,2,opt,name=term,proto3" json:"term,omitempty"`
+	// winner is the first claimant of term, or 0 if it has none yet.
+	Winner        uint64 `protobuf:"fixed64,3,opt,name=winner,proto3" json:"winner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessReply) Reset() {
+	*x = WitnessReply{}
+	mi := &file_handover_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessReply) ProtoMessage() {}
+
+func (x *WitnessReply) ProtoReflect() protoreflect.Message {
+	mi := &file_handover_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessReply.ProtoReflect.Descriptor instead.
+func (*WitnessReply) Descriptor() ([]byte, []int) {
+	return file_handover_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WitnessReply) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *AgentClaimReply) GetPops() []*PopHandover {
+func (x *WitnessReply) GetTerm() *MirrorTerm {
 	if x != nil {
-		return x.Pops
+		return x.Term
 	}
 	return nil
+}
+
+func (x *WitnessReply) GetWinner() uint64 {
+	if x != nil {
+		return x.Winner
+	}
+	return 0
 }
 
 // AgentHeartbeat goes from a pop-agent to each agent with which it shares a PoP.
@@ -250,7 +429,7 @@ type AgentHeartbeat struct {
 
 func (x *AgentHeartbeat) Reset() {
 	*x = AgentHeartbeat{}
-	mi := &file_handover_proto_msgTypes[4]
+	mi := &file_handover_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +441,7 @@ func (x *AgentHeartbeat) String() string {
 func (*AgentHeartbeat) ProtoMessage() {}
 
 func (x *AgentHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[4]
+	mi := &file_handover_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +454,7 @@ func (x *AgentHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentHeartbeat.ProtoReflect.Descriptor instead.
 func (*AgentHeartbeat) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{4}
+	return file_handover_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AgentHeartbeat) GetIsReachedByEdges() bool {
@@ -316,7 +495,7 @@ type AgentPeers struct {
 
 func (x *AgentPeers) Reset() {
 	*x = AgentPeers{}
-	mi := &file_handover_proto_msgTypes[5]
+	mi := &file_handover_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +507,7 @@ func (x *AgentPeers) String() string {
 func (*AgentPeers) ProtoMessage() {}
 
 func (x *AgentPeers) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[5]
+	mi := &file_handover_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +520,7 @@ func (x *AgentPeers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentPeers.ProtoReflect.Descriptor instead.
 func (*AgentPeers) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{5}
+	return file_handover_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AgentPeers) GetPeers() []*AgentPeer {
@@ -362,7 +541,7 @@ type AgentPeer struct {
 
 func (x *AgentPeer) Reset() {
 	*x = AgentPeer{}
-	mi := &file_handover_proto_msgTypes[6]
+	mi := &file_handover_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +553,7 @@ func (x *AgentPeer) String() string {
 func (*AgentPeer) ProtoMessage() {}
 
 func (x *AgentPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[6]
+	mi := &file_handover_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +566,7 @@ func (x *AgentPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentPeer.ProtoReflect.Descriptor instead.
 func (*AgentPeer) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{6}
+	return file_handover_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AgentPeer) GetAgent() string {
@@ -415,7 +594,7 @@ type PopLeases struct {
 
 func (x *PopLeases) Reset() {
 	*x = PopLeases{}
-	mi := &file_handover_proto_msgTypes[7]
+	mi := &file_handover_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +606,7 @@ func (x *PopLeases) String() string {
 func (*PopLeases) ProtoMessage() {}
 
 func (x *PopLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[7]
+	mi := &file_handover_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +619,7 @@ func (x *PopLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopLeases.ProtoReflect.Descriptor instead.
 func (*PopLeases) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{7}
+	return file_handover_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PopLeases) GetPop() uint32 {
@@ -461,22 +640,27 @@ func (x *PopLeases) GetLeases() []*HeadroomLease {
 type PopHandover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pop   uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	// market is set only in a release.
+	Market     *MarketState     `protobuf:"bytes,7,opt,name=market,proto3" json:"market,omitempty"`
+	Adverts    *Adverts         `protobuf:"bytes,8,opt,name=adverts,proto3" json:"adverts,omitempty"`
+	IsDeclared bool             `protobuf:"varint,9,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
+	Leases     []*HeadroomLease `protobuf:"bytes,10,rep,name=leases,proto3" json:"leases,omitempty"`
+	ShareLimit *ShareLimit      `protobuf:"bytes,11,opt,name=share_limit,json=shareLimit,proto3" json:"share_limit,omitempty"`
 	// used and arrivals count tokens and arrivals at the gate, by window start.
-	Used          []*WindowCount   `protobuf:"bytes,4,rep,name=used,proto3" json:"used,omitempty"`
-	Arrivals      []*WindowCount   `protobuf:"bytes,5,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
-	Accounts      []*TokenAccount  `protobuf:"bytes,6,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Market        *MarketState     `protobuf:"bytes,7,opt,name=market,proto3" json:"market,omitempty"`
-	Adverts       *Adverts         `protobuf:"bytes,8,opt,name=adverts,proto3" json:"adverts,omitempty"`
-	IsDeclared    bool             `protobuf:"varint,9,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
-	Leases        []*HeadroomLease `protobuf:"bytes,10,rep,name=leases,proto3" json:"leases,omitempty"`
-	ShareLimit    *ShareLimit      `protobuf:"bytes,11,opt,name=share_limit,json=shareLimit,proto3" json:"share_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Used     *WindowCounts `protobuf:"bytes,12,opt,name=used,proto3" json:"used,omitempty"`
+	Arrivals *WindowCounts `protobuf:"bytes,13,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	// From taken_at_ms to granting_until_ms, the sender adds at most reserved_tokens to used, and reserved_arrivals to arrivals.
+	TakenAtMs        int64     `protobuf:"varint,14,opt,name=taken_at_ms,json=takenAtMs,proto3" json:"taken_at_ms,omitempty"`
+	GrantingUntilMs  int64     `protobuf:"varint,15,opt,name=granting_until_ms,json=grantingUntilMs,proto3" json:"granting_until_ms,omitempty"`
+	ReservedTokens   *Arrivals `protobuf:"bytes,16,opt,name=reserved_tokens,json=reservedTokens,proto3" json:"reserved_tokens,omitempty"`
+	ReservedArrivals *Arrivals `protobuf:"bytes,17,opt,name=reserved_arrivals,json=reservedArrivals,proto3" json:"reserved_arrivals,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PopHandover) Reset() {
 	*x = PopHandover{}
-	mi := &file_handover_proto_msgTypes[8]
+	mi := &file_handover_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +672,7 @@ func (x *PopHandover) String() string {
 func (*PopHandover) ProtoMessage() {}
 
 func (x *PopHandover) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[8]
+	mi := &file_handover_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +685,7 @@ func (x *PopHandover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopHandover.ProtoReflect.Descriptor instead.
 func (*PopHandover) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{8}
+	return file_handover_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PopHandover) GetPop() uint32 {
@@ -509,27 +693,6 @@ func (x *PopHandover) GetPop() uint32 {
 		return x.Pop
 	}
 	return 0
-}
-
-func (x *PopHandover) GetUsed() []*WindowCount {
-	if x != nil {
-		return x.Used
-	}
-	return nil
-}
-
-func (x *PopHandover) GetArrivals() []*WindowCount {
-	if x != nil {
-		return x.Arrivals
-	}
-	return nil
-}
-
-func (x *PopHandover) GetAccounts() []*TokenAccount {
-	if x != nil {
-		return x.Accounts
-	}
-	return nil
 }
 
 func (x *PopHandover) GetMarket() *MarketState {
@@ -567,6 +730,48 @@ func (x *PopHandover) GetShareLimit() *ShareLimit {
 	return nil
 }
 
+func (x *PopHandover) GetUsed() *WindowCounts {
+	if x != nil {
+		return x.Used
+	}
+	return nil
+}
+
+func (x *PopHandover) GetArrivals() *WindowCounts {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+func (x *PopHandover) GetTakenAtMs() int64 {
+	if x != nil {
+		return x.TakenAtMs
+	}
+	return 0
+}
+
+func (x *PopHandover) GetGrantingUntilMs() int64 {
+	if x != nil {
+		return x.GrantingUntilMs
+	}
+	return 0
+}
+
+func (x *PopHandover) GetReservedTokens() *Arrivals {
+	if x != nil {
+		return x.ReservedTokens
+	}
+	return nil
+}
+
+func (x *PopHandover) GetReservedArrivals() *Arrivals {
+	if x != nil {
+		return x.ReservedArrivals
+	}
+	return nil
+}
+
 // ShareLimit is popagent.shareLimit.
 type ShareLimit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -579,7 +784,7 @@ type ShareLimit struct {
 
 func (x *ShareLimit) Reset() {
 	*x = ShareLimit{}
-	mi := &file_handover_proto_msgTypes[9]
+	mi := &file_handover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +796,7 @@ func (x *ShareLimit) String() string {
 func (*ShareLimit) ProtoMessage() {}
 
 func (x *ShareLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[9]
+	mi := &file_handover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +809,7 @@ func (x *ShareLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareLimit.ProtoReflect.Descriptor instead.
 func (*ShareLimit) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{9}
+	return file_handover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShareLimit) GetWeight() int64 {
@@ -639,7 +844,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_handover_proto_msgTypes[10]
+	mi := &file_handover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +856,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[10]
+	mi := &file_handover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +869,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{10}
+	return file_handover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Arrivals) GetCount() int64 {
@@ -692,7 +897,7 @@ type AdvertAcknowledgement struct {
 
 func (x *AdvertAcknowledgement) Reset() {
 	*x = AdvertAcknowledgement{}
-	mi := &file_handover_proto_msgTypes[11]
+	mi := &file_handover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +909,7 @@ func (x *AdvertAcknowledgement) String() string {
 func (*AdvertAcknowledgement) ProtoMessage() {}
 
 func (x *AdvertAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[11]
+	mi := &file_handover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +922,7 @@ func (x *AdvertAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvertAcknowledgement.ProtoReflect.Descriptor instead.
 func (*AdvertAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{11}
+	return file_handover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdvertAcknowledgement) GetReportAtMs() int64 {
@@ -745,13 +950,15 @@ type Adverts struct {
 	LastReportAtMs      int64                    `protobuf:"varint,5,opt,name=last_report_at_ms,json=lastReportAtMs,proto3" json:"last_report_at_ms,omitempty"`
 	LastValidForMs      int64                    `protobuf:"varint,6,opt,name=last_valid_for_ms,json=lastValidForMs,proto3" json:"last_valid_for_ms,omitempty"`
 	EffectiveAtMs       int64                    `protobuf:"varint,7,opt,name=effective_at_ms,json=effectiveAtMs,proto3" json:"effective_at_ms,omitempty"`
+	AddressedAtMs       int64                    `protobuf:"varint,8,opt,name=addressed_at_ms,json=addressedAtMs,proto3" json:"addressed_at_ms,omitempty"`
+	MinEffectiveAtMs    int64                    `protobuf:"varint,9,opt,name=min_effective_at_ms,json=minEffectiveAtMs,proto3" json:"min_effective_at_ms,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Adverts) Reset() {
 	*x = Adverts{}
-	mi := &file_handover_proto_msgTypes[12]
+	mi := &file_handover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +970,7 @@ func (x *Adverts) String() string {
 func (*Adverts) ProtoMessage() {}
 
 func (x *Adverts) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[12]
+	mi := &file_handover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +983,7 @@ func (x *Adverts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adverts.ProtoReflect.Descriptor instead.
 func (*Adverts) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{12}
+	return file_handover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Adverts) GetSpans() []*AdvertSpan {
@@ -835,6 +1042,20 @@ func (x *Adverts) GetEffectiveAtMs() int64 {
 	return 0
 }
 
+func (x *Adverts) GetAddressedAtMs() int64 {
+	if x != nil {
+		return x.AddressedAtMs
+	}
+	return 0
+}
+
+func (x *Adverts) GetMinEffectiveAtMs() int64 {
+	if x != nil {
+		return x.MinEffectiveAtMs
+	}
+	return 0
+}
+
 // AdvertSpan is the limit of the windows that start from first_start_ms to last_start_ms.
 type AdvertSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -847,7 +1068,7 @@ type AdvertSpan struct {
 
 func (x *AdvertSpan) Reset() {
 	*x = AdvertSpan{}
-	mi := &file_handover_proto_msgTypes[13]
+	mi := &file_handover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1080,7 @@ func (x *AdvertSpan) String() string {
 func (*AdvertSpan) ProtoMessage() {}
 
 func (x *AdvertSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[13]
+	mi := &file_handover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1093,7 @@ func (x *AdvertSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvertSpan.ProtoReflect.Descriptor instead.
 func (*AdvertSpan) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{13}
+	return file_handover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdvertSpan) GetFirstStartMs() int64 {
@@ -905,13 +1126,14 @@ type HeadroomLease struct {
 	ConflictAtMs  int64                  `protobuf:"varint,4,opt,name=conflict_at_ms,json=conflictAtMs,proto3" json:"conflict_at_ms,omitempty"`
 	HeldAtMs      int64                  `protobuf:"varint,5,opt,name=held_at_ms,json=heldAtMs,proto3" json:"held_at_ms,omitempty"`
 	Weight        int64                  `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
+	YieldedAtMs   int64                  `protobuf:"varint,7,opt,name=yielded_at_ms,json=yieldedAtMs,proto3" json:"yielded_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeadroomLease) Reset() {
 	*x = HeadroomLease{}
-	mi := &file_handover_proto_msgTypes[14]
+	mi := &file_handover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1145,7 @@ func (x *HeadroomLease) String() string {
 func (*HeadroomLease) ProtoMessage() {}
 
 func (x *HeadroomLease) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[14]
+	mi := &file_handover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1158,7 @@ func (x *HeadroomLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadroomLease.ProtoReflect.Descriptor instead.
 func (*HeadroomLease) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{14}
+	return file_handover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeadroomLease) GetEdge() string {
@@ -981,86 +1203,37 @@ func (x *HeadroomLease) GetWeight() int64 {
 	return 0
 }
 
-// WindowCount is the total of the windows that start in one bucket.
-type WindowCount struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketIndex   int64                  `protobuf:"varint,1,opt,name=bucket_index,json=bucketIndex,proto3" json:"bucket_index,omitempty"`
-	Total         *Arrivals              `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WindowCount) Reset() {
-	*x = WindowCount{}
-	mi := &file_handover_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WindowCount) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WindowCount) ProtoMessage() {}
-
-func (x *WindowCount) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[15]
+func (x *HeadroomLease) GetYieldedAtMs() int64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WindowCount.ProtoReflect.Descriptor instead.
-func (*WindowCount) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *WindowCount) GetBucketIndex() int64 {
-	if x != nil {
-		return x.BucketIndex
+		return x.YieldedAtMs
 	}
 	return 0
 }
 
-func (x *WindowCount) GetTotal() *Arrivals {
-	if x != nil {
-		return x.Total
-	}
-	return nil
+// WindowCounts has the totals of the windows that start in consecutive buckets.
+type WindowCounts struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	FirstBucketIndex int64                  `protobuf:"varint,1,opt,name=first_bucket_index,json=firstBucketIndex,proto3" json:"first_bucket_index,omitempty"`
+	Counts           []int64                `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	Kbps             []int64                `protobuf:"varint,3,rep,packed,name=kbps,proto3" json:"kbps,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
-// TokenAccount is what a pop-agent knows of one edge incarnation's tokens.
-type TokenAccount struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	EdgeIncarnation uint64                 `protobuf:"fixed64,1,opt,name=edge_incarnation,json=edgeIncarnation,proto3" json:"edge_incarnation,omitempty"`
-	IsLocal         bool                   `protobuf:"varint,2,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
-	ReportedAtMs    int64                  `protobuf:"varint,3,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
-	Grants          []*IssuedGrant         `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
-	Used            *Arrivals              `protobuf:"bytes,6,opt,name=used,proto3" json:"used,omitempty"`
-	Undirected      *Arrivals              `protobuf:"bytes,7,opt,name=undirected,proto3" json:"undirected,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *TokenAccount) Reset() {
-	*x = TokenAccount{}
+func (x *WindowCounts) Reset() {
+	*x = WindowCounts{}
 	mi := &file_handover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TokenAccount) String() string {
+func (x *WindowCounts) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TokenAccount) ProtoMessage() {}
+func (*WindowCounts) ProtoMessage() {}
 
-func (x *TokenAccount) ProtoReflect() protoreflect.Message {
+func (x *WindowCounts) ProtoReflect() protoreflect.Message {
 	mi := &file_handover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1072,110 +1245,28 @@ func (x *TokenAccount) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TokenAccount.ProtoReflect.Descriptor instead.
-func (*TokenAccount) Descriptor() ([]byte, []int) {
+// Deprecated: Use WindowCounts.ProtoReflect.Descriptor instead.
+func (*WindowCounts) Descriptor() ([]byte, []int) {
 	return file_handover_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *TokenAccount) GetEdgeIncarnation() uint64 {
+func (x *WindowCounts) GetFirstBucketIndex() int64 {
 	if x != nil {
-		return x.EdgeIncarnation
+		return x.FirstBucketIndex
 	}
 	return 0
 }
 
-func (x *TokenAccount) GetIsLocal() bool {
+func (x *WindowCounts) GetCounts() []int64 {
 	if x != nil {
-		return x.IsLocal
-	}
-	return false
-}
-
-func (x *TokenAccount) GetReportedAtMs() int64 {
-	if x != nil {
-		return x.ReportedAtMs
-	}
-	return 0
-}
-
-func (x *TokenAccount) GetGrants() []*IssuedGrant {
-	if x != nil {
-		return x.Grants
+		return x.Counts
 	}
 	return nil
 }
 
-func (x *TokenAccount) GetUsed() *Arrivals {
+func (x *WindowCounts) GetKbps() []int64 {
 	if x != nil {
-		return x.Used
-	}
-	return nil
-}
-
-func (x *TokenAccount) GetUndirected() *Arrivals {
-	if x != nil {
-		return x.Undirected
-	}
-	return nil
-}
-
-// IssuedGrant is a grant that an edge may still use.
-type IssuedGrant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestMs     int64                  `protobuf:"varint,1,opt,name=request_ms,json=requestMs,proto3" json:"request_ms,omitempty"`
-	ValidUntilMs  int64                  `protobuf:"varint,2,opt,name=valid_until_ms,json=validUntilMs,proto3" json:"valid_until_ms,omitempty"`
-	UsedLimit     *Arrivals              `protobuf:"bytes,4,opt,name=used_limit,json=usedLimit,proto3" json:"used_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *IssuedGrant) Reset() {
-	*x = IssuedGrant{}
-	mi := &file_handover_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *IssuedGrant) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*IssuedGrant) ProtoMessage() {}
-
-func (x *IssuedGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use IssuedGrant.ProtoReflect.Descriptor instead.
-func (*IssuedGrant) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *IssuedGrant) GetRequestMs() int64 {
-	if x != nil {
-		return x.RequestMs
-	}
-	return 0
-}
-
-func (x *IssuedGrant) GetValidUntilMs() int64 {
-	if x != nil {
-		return x.ValidUntilMs
-	}
-	return 0
-}
-
-func (x *IssuedGrant) GetUsedLimit() *Arrivals {
-	if x != nil {
-		return x.UsedLimit
+		return x.Kbps
 	}
 	return nil
 }
@@ -1196,7 +1287,7 @@ type MarketState struct {
 
 func (x *MarketState) Reset() {
 	*x = MarketState{}
-	mi := &file_handover_proto_msgTypes[18]
+	mi := &file_handover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1299,7 @@ func (x *MarketState) String() string {
 func (*MarketState) ProtoMessage() {}
 
 func (x *MarketState) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[18]
+	mi := &file_handover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1312,7 @@ func (x *MarketState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarketState.ProtoReflect.Descriptor instead.
 func (*MarketState) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{18}
+	return file_handover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarketState) GetFailingAtMs() int64 {
@@ -1285,7 +1376,7 @@ type ShardBid struct {
 
 func (x *ShardBid) Reset() {
 	*x = ShardBid{}
-	mi := &file_handover_proto_msgTypes[19]
+	mi := &file_handover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1388,7 @@ func (x *ShardBid) String() string {
 func (*ShardBid) ProtoMessage() {}
 
 func (x *ShardBid) ProtoReflect() protoreflect.Message {
-	mi := &file_handover_proto_msgTypes[19]
+	mi := &file_handover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1401,7 @@ func (x *ShardBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBid.ProtoReflect.Descriptor instead.
 func (*ShardBid) Descriptor() ([]byte, []int) {
-	return file_handover_proto_rawDescGZIP(), []int{19}
+	return file_handover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardBid) GetShard() uint32 {
@@ -1338,20 +1429,42 @@ var File_handover_proto protoreflect.FileDescriptor
 
 const file_handover_proto_rawDesc = "" +
 	"\n" +
-	"\x0ehandover.proto\x12\x05steer\x1a\x0eplanning.proto\"\x86\x01\n" +
-	"\rAgentSnapshot\x12)\n" +
-	"\x10peer_incarnation\x18\x01 \x01(\x06R\x0fpeerIncarnation\x12\"\n" +
-	"\rstopped_at_ms\x18\x02 \x01(\x03R\vstoppedAtMs\x12&\n" +
-	"\x04pops\x18\x03 \x03(\v2\x12.steer.PopHandoverR\x04pops\"]\n" +
-	"\fAgentReceipt\x12)\n" +
-	"\x10peer_incarnation\x18\x01 \x01(\x06R\x0fpeerIncarnation\x12\"\n" +
-	"\rstopped_at_ms\x18\x02 \x01(\x03R\vstoppedAtMs\".\n" +
+	"\x0ehandover.proto\x12\x05steer\x1a\x0eplanning.proto\"\xb7\x03\n" +
+	"\vAgentMirror\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12)\n" +
+	"\x10peer_incarnation\x18\x02 \x01(\x06R\x0fpeerIncarnation\x12\x1c\n" +
 	"\n" +
-	"AgentClaim\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"[\n" +
-	"\x0fAgentClaimReply\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12&\n" +
-	"\x04pops\x18\x02 \x03(\v2\x12.steer.PopHandoverR\x04pops\"\xb3\x01\n" +
+	"sent_at_ms\x18\x03 \x01(\x03R\bsentAtMs\x12)\n" +
+	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12%\n" +
+	"\x04term\x18\x05 \x01(\v2\x11.steer.MirrorTermR\x04term\x12.\n" +
+	"\bmirrored\x18\x06 \x03(\v2\x12.steer.PopHandoverR\bmirrored\x12.\n" +
+	"\breleased\x18\a \x03(\v2\x12.steer.PopHandoverR\breleased\x12\x1e\n" +
+	"\vacked_at_ms\x18\b \x01(\x03R\tackedAtMs\x12\x1f\n" +
+	"\vis_stopping\x18\t \x01(\bR\n" +
+	"isStopping\x12#\n" +
+	"\rrelease_count\x18\n" +
+	" \x01(\x04R\freleaseCount\x12%\n" +
+	"\x0eadmitting_pops\x18\v \x03(\rR\radmittingPops\"\xa0\x01\n" +
+	"\n" +
+	"MirrorTerm\x12/\n" +
+	"\x13grantor_incarnation\x18\x01 \x01(\x06R\x12grantorIncarnation\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
+	"\awitness\x18\x03 \x01(\tR\awitness\x12/\n" +
+	"\x13witness_incarnation\x18\x04 \x01(\x06R\x12witnessIncarnation\"\xd8\x01\n" +
+	"\x0eAgentMirrorAck\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12/\n" +
+	"\x13grantor_incarnation\x18\x02 \x01(\x06R\x12grantorIncarnation\x12\x1c\n" +
+	"\n" +
+	"sent_at_ms\x18\x03 \x01(\x03R\bsentAtMs\x12\x1b\n" +
+	"\tis_stored\x18\x04 \x01(\bR\bisStored\x128\n" +
+	"\x0einherited_term\x18\x05 \x01(\v2\x11.steer.MirrorTermR\rinheritedTerm\"Q\n" +
+	"\fWitnessQuery\x12%\n" +
+	"\x04term\x18\x01 \x01(\v2\x11.steer.MirrorTermR\x04term\x12\x1a\n" +
+	"\bclaimant\x18\x02 \x01(\x06R\bclaimant\"o\n" +
+	"\fWitnessReply\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
+	"\x04term\x18\x02 \x01(\v2\x11.steer.MirrorTermR\x04term\x12\x16\n" +
+	"\x06winner\x18\x03 \x01(\x06R\x06winner\"\xb3\x01\n" +
 	"\x0eAgentHeartbeat\x12-\n" +
 	"\x13is_reached_by_edges\x18\x02 \x01(\bR\x10isReachedByEdges\x12$\n" +
 	"\x04pops\x18\x03 \x03(\v2\x10.steer.PopLeasesR\x04pops\x12)\n" +
@@ -1365,12 +1478,9 @@ const file_handover_proto_rawDesc = "" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\"K\n" +
 	"\tPopLeases\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12,\n" +
-	"\x06leases\x18\x02 \x03(\v2\x14.steer.HeadroomLeaseR\x06leases\"\x8d\x03\n" +
+	"\x06leases\x18\x02 \x03(\v2\x14.steer.HeadroomLeaseR\x06leases\"\x9c\x04\n" +
 	"\vPopHandover\x12\x10\n" +
-	"\x03pop\x18\x01 \x01(\rR\x03pop\x12&\n" +
-	"\x04used\x18\x04 \x03(\v2\x12.steer.WindowCountR\x04used\x12.\n" +
-	"\barrivals\x18\x05 \x03(\v2\x12.steer.WindowCountR\barrivals\x12/\n" +
-	"\baccounts\x18\x06 \x03(\v2\x13.steer.TokenAccountR\baccounts\x12*\n" +
+	"\x03pop\x18\x01 \x01(\rR\x03pop\x12*\n" +
 	"\x06market\x18\a \x01(\v2\x12.steer.MarketStateR\x06market\x12(\n" +
 	"\aadverts\x18\b \x01(\v2\x0e.steer.AdvertsR\aadverts\x12\x1f\n" +
 	"\vis_declared\x18\t \x01(\bR\n" +
@@ -1378,7 +1488,13 @@ const file_handover_proto_rawDesc = "" +
 	"\x06leases\x18\n" +
 	" \x03(\v2\x14.steer.HeadroomLeaseR\x06leases\x122\n" +
 	"\vshare_limit\x18\v \x01(\v2\x11.steer.ShareLimitR\n" +
-	"shareLimitJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"b\n" +
+	"shareLimit\x12'\n" +
+	"\x04used\x18\f \x01(\v2\x13.steer.WindowCountsR\x04used\x12/\n" +
+	"\barrivals\x18\r \x01(\v2\x13.steer.WindowCountsR\barrivals\x12\x1e\n" +
+	"\vtaken_at_ms\x18\x0e \x01(\x03R\ttakenAtMs\x12*\n" +
+	"\x11granting_until_ms\x18\x0f \x01(\x03R\x0fgrantingUntilMs\x128\n" +
+	"\x0freserved_tokens\x18\x10 \x01(\v2\x0f.steer.ArrivalsR\x0ereservedTokens\x12<\n" +
+	"\x11reserved_arrivals\x18\x11 \x01(\v2\x0f.steer.ArrivalsR\x10reservedArrivalsJ\x04\b\x02\x10\a\"b\n" +
 	"\n" +
 	"ShareLimit\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x03R\x06weight\x12!\n" +
@@ -1390,7 +1506,7 @@ const file_handover_proto_rawDesc = "" +
 	"\x15AdvertAcknowledgement\x12 \n" +
 	"\freport_at_ms\x18\x01 \x01(\x03R\n" +
 	"reportAtMs\x12&\n" +
-	"\x0feffective_at_ms\x18\x02 \x01(\x03R\reffectiveAtMs\"\xf8\x02\n" +
+	"\x0feffective_at_ms\x18\x02 \x01(\x03R\reffectiveAtMs\"\xcf\x03\n" +
 	"\aAdverts\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.steer.AdvertSpanR\x05spans\x12H\n" +
 	"\x10acknowledgements\x18\x14 \x03(\v2\x1c.steer.AdvertAcknowledgementR\x10acknowledgements\x12\x1d\n" +
@@ -1400,12 +1516,14 @@ const file_handover_proto_rawDesc = "" +
 	"\x16takeover_started_at_ms\x18\x04 \x01(\x03R\x13takeoverStartedAtMs\x12)\n" +
 	"\x11last_report_at_ms\x18\x05 \x01(\x03R\x0elastReportAtMs\x12)\n" +
 	"\x11last_valid_for_ms\x18\x06 \x01(\x03R\x0elastValidForMs\x12&\n" +
-	"\x0feffective_at_ms\x18\a \x01(\x03R\reffectiveAtMs\"}\n" +
+	"\x0feffective_at_ms\x18\a \x01(\x03R\reffectiveAtMs\x12&\n" +
+	"\x0faddressed_at_ms\x18\b \x01(\x03R\raddressedAtMs\x12-\n" +
+	"\x13min_effective_at_ms\x18\t \x01(\x03R\x10minEffectiveAtMs\"}\n" +
 	"\n" +
 	"AdvertSpan\x12$\n" +
 	"\x0efirst_start_ms\x18\x01 \x01(\x03R\ffirstStartMs\x12\"\n" +
 	"\rlast_start_ms\x18\x02 \x01(\x03R\vlastStartMs\x12%\n" +
-	"\x05limit\x18\x03 \x01(\v2\x0f.steer.ArrivalsR\x05limit\"\xc7\x01\n" +
+	"\x05limit\x18\x03 \x01(\v2\x0f.steer.ArrivalsR\x05limit\"\xeb\x01\n" +
 	"\rHeadroomLease\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\"\n" +
 	"\rstarted_at_ms\x18\x02 \x01(\x03R\vstartedAtMs\x12\"\n" +
@@ -1413,25 +1531,12 @@ const file_handover_proto_rawDesc = "" +
 	"\x0econflict_at_ms\x18\x04 \x01(\x03R\fconflictAtMs\x12\x1c\n" +
 	"\n" +
 	"held_at_ms\x18\x05 \x01(\x03R\bheldAtMs\x12\x16\n" +
-	"\x06weight\x18\x06 \x01(\x03R\x06weight\"]\n" +
-	"\vWindowCount\x12!\n" +
-	"\fbucket_index\x18\x01 \x01(\x03R\vbucketIndex\x12%\n" +
-	"\x05total\x18\x03 \x01(\v2\x0f.steer.ArrivalsR\x05totalJ\x04\b\x02\x10\x03\"\x82\x02\n" +
-	"\fTokenAccount\x12)\n" +
-	"\x10edge_incarnation\x18\x01 \x01(\x06R\x0fedgeIncarnation\x12\x19\n" +
-	"\bis_local\x18\x02 \x01(\bR\aisLocal\x12$\n" +
-	"\x0ereported_at_ms\x18\x03 \x01(\x03R\freportedAtMs\x12*\n" +
-	"\x06grants\x18\x05 \x03(\v2\x12.steer.IssuedGrantR\x06grants\x12#\n" +
-	"\x04used\x18\x06 \x01(\v2\x0f.steer.ArrivalsR\x04used\x12/\n" +
-	"\n" +
-	"undirected\x18\a \x01(\v2\x0f.steer.ArrivalsR\n" +
-	"undirectedJ\x04\b\x04\x10\x05\"\x88\x01\n" +
-	"\vIssuedGrant\x12\x1d\n" +
-	"\n" +
-	"request_ms\x18\x01 \x01(\x03R\trequestMs\x12$\n" +
-	"\x0evalid_until_ms\x18\x02 \x01(\x03R\fvalidUntilMs\x12.\n" +
-	"\n" +
-	"used_limit\x18\x04 \x01(\v2\x0f.steer.ArrivalsR\tusedLimitJ\x04\b\x03\x10\x04\"\x82\x02\n" +
+	"\x06weight\x18\x06 \x01(\x03R\x06weight\x12\"\n" +
+	"\ryielded_at_ms\x18\a \x01(\x03R\vyieldedAtMs\"h\n" +
+	"\fWindowCounts\x12,\n" +
+	"\x12first_bucket_index\x18\x01 \x01(\x03R\x10firstBucketIndex\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\x03R\x06counts\x12\x12\n" +
+	"\x04kbps\x18\x03 \x03(\x03R\x04kbps\"\x82\x02\n" +
 	"\vMarketState\x12\"\n" +
 	"\rfailing_at_ms\x18\b \x01(\x03R\vfailingAtMs\x12#\n" +
 	"\x04bids\x18\t \x03(\v2\x0f.steer.ShardBidR\x04bids\x12\x1d\n" +
@@ -1460,53 +1565,52 @@ func file_handover_proto_rawDescGZIP() []byte {
 	return file_handover_proto_rawDescData
 }
 
-var file_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_handover_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_handover_proto_goTypes = []any{
-	(*AgentSnapshot)(nil),         // 0: steer.AgentSnapshot
-	(*AgentReceipt)(nil),          // 1: steer.AgentReceipt
-	(*AgentClaim)(nil),            // 2: steer.AgentClaim
-	(*AgentClaimReply)(nil),       // 3: steer.AgentClaimReply
-	(*AgentHeartbeat)(nil),        // 4: steer.AgentHeartbeat
-	(*AgentPeers)(nil),            // 5: steer.AgentPeers
-	(*AgentPeer)(nil),             // 6: steer.AgentPeer
-	(*PopLeases)(nil),             // 7: steer.PopLeases
-	(*PopHandover)(nil),           // 8: steer.PopHandover
-	(*ShareLimit)(nil),            // 9: steer.ShareLimit
-	(*Arrivals)(nil),              // 10: steer.Arrivals
-	(*AdvertAcknowledgement)(nil), // 11: steer.AdvertAcknowledgement
-	(*Adverts)(nil),               // 12: steer.Adverts
-	(*AdvertSpan)(nil),            // 13: steer.AdvertSpan
-	(*HeadroomLease)(nil),         // 14: steer.HeadroomLease
-	(*WindowCount)(nil),           // 15: steer.WindowCount
-	(*TokenAccount)(nil),          // 16: steer.TokenAccount
-	(*IssuedGrant)(nil),           // 17: steer.IssuedGrant
-	(*MarketState)(nil),           // 18: steer.MarketState
-	(*ShardBid)(nil),              // 19: steer.ShardBid
-	(*CapacityBid)(nil),           // 20: steer.CapacityBid
+	(*AgentMirror)(nil),           // 0: steer.AgentMirror
+	(*MirrorTerm)(nil),            // 1: steer.MirrorTerm
+	(*AgentMirrorAck)(nil),        // 2: steer.AgentMirrorAck
+	(*WitnessQuery)(nil),          // 3: steer.WitnessQuery
+	(*WitnessReply)(nil),          // 4: steer.WitnessReply
+	(*AgentHeartbeat)(nil),        // 5: steer.AgentHeartbeat
+	(*AgentPeers)(nil),            // 6: steer.AgentPeers
+	(*AgentPeer)(nil),             // 7: steer.AgentPeer
+	(*PopLeases)(nil),             // 8: steer.PopLeases
+	(*PopHandover)(nil),           // 9: steer.PopHandover
+	(*ShareLimit)(nil),            // 10: steer.ShareLimit
+	(*Arrivals)(nil),              // 11: steer.Arrivals
+	(*AdvertAcknowledgement)(nil), // 12: steer.AdvertAcknowledgement
+	(*Adverts)(nil),               // 13: steer.Adverts
+	(*AdvertSpan)(nil),            // 14: steer.AdvertSpan
+	(*HeadroomLease)(nil),         // 15: steer.HeadroomLease
+	(*WindowCounts)(nil),          // 16: steer.WindowCounts
+	(*MarketState)(nil),           // 17: steer.MarketState
+	(*ShardBid)(nil),              // 18: steer.ShardBid
+	(*CapacityBid)(nil),           // 19: steer.CapacityBid
 }
 var file_handover_proto_depIdxs = []int32{
-	8,  // 0: steer.AgentSnapshot.pops:type_name -> steer.PopHandover
-	8,  // 1: steer.AgentClaimReply.pops:type_name -> steer.PopHandover
-	7,  // 2: steer.AgentHeartbeat.pops:type_name -> steer.PopLeases
-	6,  // 3: steer.AgentPeers.peers:type_name -> steer.AgentPeer
-	14, // 4: steer.PopLeases.leases:type_name -> steer.HeadroomLease
-	15, // 5: steer.PopHandover.used:type_name -> steer.WindowCount
-	15, // 6: steer.PopHandover.arrivals:type_name -> steer.WindowCount
-	16, // 7: steer.PopHandover.accounts:type_name -> steer.TokenAccount
-	18, // 8: steer.PopHandover.market:type_name -> steer.MarketState
-	12, // 9: steer.PopHandover.adverts:type_name -> steer.Adverts
-	14, // 10: steer.PopHandover.leases:type_name -> steer.HeadroomLease
-	9,  // 11: steer.PopHandover.share_limit:type_name -> steer.ShareLimit
-	13, // 12: steer.Adverts.spans:type_name -> steer.AdvertSpan
-	11, // 13: steer.Adverts.acknowledgements:type_name -> steer.AdvertAcknowledgement
-	10, // 14: steer.AdvertSpan.limit:type_name -> steer.Arrivals
-	10, // 15: steer.WindowCount.total:type_name -> steer.Arrivals
-	17, // 16: steer.TokenAccount.grants:type_name -> steer.IssuedGrant
-	10, // 17: steer.TokenAccount.used:type_name -> steer.Arrivals
-	10, // 18: steer.TokenAccount.undirected:type_name -> steer.Arrivals
-	10, // 19: steer.IssuedGrant.used_limit:type_name -> steer.Arrivals
-	19, // 20: steer.MarketState.bids:type_name -> steer.ShardBid
-	20, // 21: steer.ShardBid.bid:type_name -> steer.CapacityBid
+	1,  // 0: steer.AgentMirror.term:type_name -> steer.MirrorTerm
+	9,  // 1: steer.AgentMirror.mirrored:type_name -> steer.PopHandover
+	9,  // 2: steer.AgentMirror.released:type_name -> steer.PopHandover
+	1,  // 3: steer.AgentMirrorAck.inherited_term:type_name -> steer.MirrorTerm
+	1,  // 4: steer.WitnessQuery.term:type_name -> steer.MirrorTerm
+	1,  // 5: steer.WitnessReply.term:type_name -> steer.MirrorTerm
+	8,  // 6: steer.AgentHeartbeat.pops:type_name -> steer.PopLeases
+	7,  // 7: steer.AgentPeers.peers:type_name -> steer.AgentPeer
+	15, // 8: steer.PopLeases.leases:type_name -> steer.HeadroomLease
+	17, // 9: steer.PopHandover.market:type_name -> steer.MarketState
+	13, // 10: steer.PopHandover.adverts:type_name -> steer.Adverts
+	15, // 11: steer.PopHandover.leases:type_name -> steer.HeadroomLease
+	10, // 12: steer.PopHandover.share_limit:type_name -> steer.ShareLimit
+	16, // 13: steer.PopHandover.used:type_name -> steer.WindowCounts
+	16, // 14: steer.PopHandover.arrivals:type_name -> steer.WindowCounts
+	11, // 15: steer.PopHandover.reserved_tokens:type_name -> steer.Arrivals
+	11, // 16: steer.PopHandover.reserved_arrivals:type_name -> steer.Arrivals
+	14, // 17: steer.Adverts.spans:type_name -> steer.AdvertSpan
+	12, // 18: steer.Adverts.acknowledgements:type_name -> steer.AdvertAcknowledgement
+	11, // 19: steer.AdvertSpan.limit:type_name -> steer.Arrivals
+	18, // 20: steer.MarketState.bids:type_name -> steer.ShardBid
+	19, // 21: steer.ShardBid.bid:type_name -> steer.CapacityBid
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
@@ -1526,7 +1630,7 @@ func file_handover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_handover_proto_rawDesc), len(file_handover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -221,10 +221,13 @@ type Round struct {
 	LevelKbps float64 `protobuf:"fixed64,7,opt,name=level_kbps,json=levelKbps,proto3" json:"level_kbps,omitempty"`
 	// accounts replace all earlier ones.
 	Accounts []*Account `protobuf:"bytes,100,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	// audience_rate is the cost of the audience at its floors and manifests.
-	AudienceRate  int64 `protobuf:"varint,101,opt,name=audience_rate,json=audienceRate,proto3" json:"audience_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// audience_rate is reserved for the audience's floors and manifests, and for overhead. overhead_rate is the part that is not committed.
+	AudienceRate int64 `protobuf:"varint,101,opt,name=audience_rate,json=audienceRate,proto3" json:"audience_rate,omitempty"`
+	OverheadRate int64 `protobuf:"varint,102,opt,name=overhead_rate,json=overheadRate,proto3" json:"overhead_rate,omitempty"`
+	// overhead_micros is the part of spent_bound_micros that is a forecast of overhead, which no meter has shown yet.
+	OverheadMicros float64 `protobuf:"fixed64,103,opt,name=overhead_micros,json=overheadMicros,proto3" json:"overhead_micros,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Round) Reset() {
@@ -309,6 +312,20 @@ func (x *Round) GetAccounts() []*Account {
 func (x *Round) GetAudienceRate() int64 {
 	if x != nil {
 		return x.AudienceRate
+	}
+	return 0
+}
+
+func (x *Round) GetOverheadRate() int64 {
+	if x != nil {
+		return x.OverheadRate
+	}
+	return 0
+}
+
+func (x *Round) GetOverheadMicros() float64 {
+	if x != nil {
+		return x.OverheadMicros
 	}
 	return 0
 }
@@ -483,9 +500,14 @@ type Receipt struct {
 	// floor_rate and manifest_rate add up to Round.audience_rate.
 	FloorRate    int64 `protobuf:"varint,13,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
 	ManifestRate int64 `protobuf:"varint,14,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
-	// The counters of stuck_pops stand still although grants are sold for them. stuck_micros is the window's spend that they lack.
-	StuckPops     []uint32 `protobuf:"varint,15,rep,packed,name=stuck_pops,json=stuckPops,proto3" json:"stuck_pops,omitempty"`
-	StuckMicros   int64    `protobuf:"varint,16,opt,name=stuck_micros,json=stuckMicros,proto3" json:"stuck_micros,omitempty"`
+	// The counters of stuck_pops stand still although players report from them. stuck_micros is the window's spend that still
+	// counters may lack.
+	StuckPops   []uint32 `protobuf:"varint,15,rep,packed,name=stuck_pops,json=stuckPops,proto3" json:"stuck_pops,omitempty"`
+	StuckMicros int64    `protobuf:"varint,16,opt,name=stuck_micros,json=stuckMicros,proto3" json:"stuck_micros,omitempty"`
+	// silent is the part of floor_rate whose sessions did not report, with the latest time until which one of them may resume.
+	Silent *SilentFloors `protobuf:"bytes,17,opt,name=silent,proto3" json:"silent,omitempty"`
+	// idle_rate is the charges of the other PoPs whose counters stand still, as after a drain.
+	IdleRate      int64 `protobuf:"varint,18,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +601,20 @@ func (x *Receipt) GetStuckPops() []uint32 {
 func (x *Receipt) GetStuckMicros() int64 {
 	if x != nil {
 		return x.StuckMicros
+	}
+	return 0
+}
+
+func (x *Receipt) GetSilent() *SilentFloors {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+func (x *Receipt) GetIdleRate() int64 {
+	if x != nil {
+		return x.IdleRate
 	}
 	return 0
 }
@@ -781,8 +817,12 @@ type PopMeter struct {
 	ShiftedRate float64 `protobuf:"fixed64,22,opt,name=shifted_rate,json=shiftedRate,proto3" json:"shifted_rate,omitempty"`
 	// shortfall_micros is the reported use in the current window that the last rise of the counter has lacked.
 	ShortfallMicros int64 `protobuf:"varint,23,opt,name=shortfall_micros,json=shortfallMicros,proto3" json:"shortfall_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// logged_bytes is the counter of a PoP whose log is its meter.
+	LoggedBytes int64 `protobuf:"varint,24,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
+	// logged_requests is the lines of logged_bytes that had a fee.
+	LoggedRequests int64 `protobuf:"varint,300,opt,name=logged_requests,json=loggedRequests,proto3" json:"logged_requests,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PopMeter) Reset() {
@@ -913,13 +953,26 @@ func (x *PopMeter) GetShortfallMicros() int64 {
 	return 0
 }
 
-// Silence is the sessions of one PoP that have stopped reporting since the time that its meter has measured.
+func (x *PopMeter) GetLoggedBytes() int64 {
+	if x != nil {
+		return x.LoggedBytes
+	}
+	return 0
+}
+
+func (x *PopMeter) GetLoggedRequests() int64 {
+	if x != nil {
+		return x.LoggedRequests
+	}
+	return 0
+}
+
+// Silence is the floors or the manifests of one PoP's sessions that report.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// active_rate is the last sum of those that report.
-	ActiveRate int64 `protobuf:"varint,1,opt,name=active_rate,json=activeRate,proto3" json:"active_rate,omitempty"`
-	// Each of entries had fallen silent by its until_ms.
-	Entries       []*SilentFloors `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// active_rate is their last sum. peak_rate is its highest value since the oldest unmeasured SilentFloors of the PoP.
+	ActiveRate    int64 `protobuf:"varint,1,opt,name=active_rate,json=activeRate,proto3" json:"active_rate,omitempty"`
+	PeakRate      int64 `protobuf:"varint,3,opt,name=peak_rate,json=peakRate,proto3" json:"peak_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,23 +1014,21 @@ func (x *Silence) GetActiveRate() int64 {
 	return 0
 }
 
-func (x *Silence) GetEntries() []*SilentFloors {
+func (x *Silence) GetPeakRate() int64 {
 	if x != nil {
-		return x.Entries
+		return x.PeakRate
 	}
-	return nil
+	return 0
 }
 
 // AudienceEstimate is what the ledger knows of the sessions beyond the shards' reports.
 type AudienceEstimate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// active_rate and viewer_count are the last sums of Audience.floor_rate and Audience.viewer_count.
-	ActiveRate  int64 `protobuf:"varint,1,opt,name=active_rate,json=activeRate,proto3" json:"active_rate,omitempty"`
+	// viewer_count is the last sum of Audience.viewer_count.
 	ViewerCount int64 `protobuf:"varint,2,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
-	// silent is the floors of the sessions that have stopped reporting, oldest first.
-	Silent []*SilentFloors `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`
-	// duplicate is the part of active_rate that no arrival explains, until it has lasted.
-	Duplicate *SilentFloors `protobuf:"bytes,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	// silent and silent_manifests are the sessions that have stopped reporting, oldest first.
+	Silent          []*SilentFloors `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`
+	SilentManifests []*SilentFloors `protobuf:"bytes,14,rep,name=silent_manifests,json=silentManifests,proto3" json:"silent_manifests,omitempty"`
 	// manifest_count and manifest_rate are the arrivals with manifests, less their expected departures.
 	ManifestCount float64 `protobuf:"fixed64,5,opt,name=manifest_count,json=manifestCount,proto3" json:"manifest_count,omitempty"`
 	ManifestRate  float64 `protobuf:"fixed64,6,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
@@ -988,12 +1039,14 @@ type AudienceEstimate struct {
 	ViewerPeak     *RecentPeak `protobuf:"bytes,10,opt,name=viewer_peak,json=viewerPeak,proto3" json:"viewer_peak,omitempty"`
 	// The rates, and those of the PoPs' meters, are at the costs of settings_version.
 	SettingsVersion uint64 `protobuf:"varint,20,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	// joiners is silent for the arrivals that have not reported yet.
-	Joiners []*SilentFloors `protobuf:"bytes,11,rep,name=joiners,proto3" json:"joiners,omitempty"`
 	// idle_peak is that of BudgetTerms.idle_length_ms.
 	IdlePeak *RecentPeak `protobuf:"bytes,12,opt,name=idle_peak,json=idlePeak,proto3" json:"idle_peak,omitempty"`
-	// floor_peak is that of active_rate.
-	FloorPeak     *RecentPeak `protobuf:"bytes,13,opt,name=floor_peak,json=floorPeak,proto3" json:"floor_peak,omitempty"`
+	// floor_peak is that of Audience.floor_rate.
+	FloorPeak *RecentPeak `protobuf:"bytes,13,opt,name=floor_peak,json=floorPeak,proto3" json:"floor_peak,omitempty"`
+	// gated_peak is that of the manifests of the players that only a gate limits.
+	GatedPeak *RecentPeak `protobuf:"bytes,15,opt,name=gated_peak,json=gatedPeak,proto3" json:"gated_peak,omitempty"`
+	// shown_peak is that of the silent floors whose bytes the meters have shown beyond noise.
+	ShownPeak     *RecentPeak `protobuf:"bytes,16,opt,name=shown_peak,json=shownPeak,proto3" json:"shown_peak,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,13 +1081,6 @@ func (*AudienceEstimate) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *AudienceEstimate) GetActiveRate() int64 {
-	if x != nil {
-		return x.ActiveRate
-	}
-	return 0
-}
-
 func (x *AudienceEstimate) GetViewerCount() int64 {
 	if x != nil {
 		return x.ViewerCount
@@ -1049,9 +1095,9 @@ func (x *AudienceEstimate) GetSilent() []*SilentFloors {
 	return nil
 }
 
-func (x *AudienceEstimate) GetDuplicate() *SilentFloors {
+func (x *AudienceEstimate) GetSilentManifests() []*SilentFloors {
 	if x != nil {
-		return x.Duplicate
+		return x.SilentManifests
 	}
 	return nil
 }
@@ -1105,13 +1151,6 @@ func (x *AudienceEstimate) GetSettingsVersion() uint64 {
 	return 0
 }
 
-func (x *AudienceEstimate) GetJoiners() []*SilentFloors {
-	if x != nil {
-		return x.Joiners
-	}
-	return nil
-}
-
 func (x *AudienceEstimate) GetIdlePeak() *RecentPeak {
 	if x != nil {
 		return x.IdlePeak
@@ -1126,11 +1165,33 @@ func (x *AudienceEstimate) GetFloorPeak() *RecentPeak {
 	return nil
 }
 
-// SilentFloors is floors that count until a time.
+func (x *AudienceEstimate) GetGatedPeak() *RecentPeak {
+	if x != nil {
+		return x.GatedPeak
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetShownPeak() *RecentPeak {
+	if x != nil {
+		return x.ShownPeak
+	}
+	return nil
+}
+
+// SilentFloors is the floors or manifests of sessions that do not report.
 type SilentFloors struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rate          int64                  `protobuf:"varint,1,opt,name=rate,proto3" json:"rate,omitempty"`
-	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rate  int64                  `protobuf:"varint,1,opt,name=rate,proto3" json:"rate,omitempty"`
+	// They can resume without a seat until until_ms.
+	UntilMs int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// They had fallen silent by silent_at_ms, on the PoP with the index pop_number - 1. The fields from here on are unset once the
+	// meters have measured a later time.
+	SilentAtMs int64  `protobuf:"varint,3,opt,name=silent_at_ms,json=silentAtMs,proto3" json:"silent_at_ms,omitempty"`
+	PopNumber  uint32 `protobuf:"varint,4,opt,name=pop_number,json=popNumber,proto3" json:"pop_number,omitempty"`
+	// may_have_moved means that they may be on any PoP. is_joiner means that they have never reported.
+	MayHaveMoved  bool `protobuf:"varint,5,opt,name=may_have_moved,json=mayHaveMoved,proto3" json:"may_have_moved,omitempty"`
+	IsJoiner      bool `protobuf:"varint,6,opt,name=is_joiner,json=isJoiner,proto3" json:"is_joiner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1238,34 @@ func (x *SilentFloors) GetUntilMs() int64 {
 		return x.UntilMs
 	}
 	return 0
+}
+
+func (x *SilentFloors) GetSilentAtMs() int64 {
+	if x != nil {
+		return x.SilentAtMs
+	}
+	return 0
+}
+
+func (x *SilentFloors) GetPopNumber() uint32 {
+	if x != nil {
+		return x.PopNumber
+	}
+	return 0
+}
+
+func (x *SilentFloors) GetMayHaveMoved() bool {
+	if x != nil {
+		return x.MayHaveMoved
+	}
+	return false
+}
+
+func (x *SilentFloors) GetIsJoiner() bool {
+	if x != nil {
+		return x.IsJoiner
+	}
+	return false
 }
 
 // RecentPeak is the highest value since from_ms, and that of the period before.
@@ -1333,6 +1422,8 @@ type WindowSpend struct {
 	LoggedMicros []int64 `protobuf:"varint,61,rep,packed,name=logged_micros,json=loggedMicros,proto3" json:"logged_micros,omitempty"`
 	// channel_micros is the edges' estimate for each channel. It is empty in a deployment with one channel.
 	ChannelMicros []int64 `protobuf:"varint,62,rep,packed,name=channel_micros,json=channelMicros,proto3" json:"channel_micros,omitempty"`
+	// provider_requests is the requests whose fees the higher of provider_micros and logged_micros includes.
+	ProviderRequests []int64 `protobuf:"varint,300,rep,packed,name=provider_requests,json=providerRequests,proto3" json:"provider_requests,omitempty"`
 	// declared_pops is empty once the window takes no more log lines.
 	DeclaredPops  []*PopSpend `protobuf:"bytes,6,rep,name=declared_pops,json=declaredPops,proto3" json:"declared_pops,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1418,6 +1509,13 @@ func (x *WindowSpend) GetChannelMicros() []int64 {
 	return nil
 }
 
+func (x *WindowSpend) GetProviderRequests() []int64 {
+	if x != nil {
+		return x.ProviderRequests
+	}
+	return nil
+}
+
 func (x *WindowSpend) GetDeclaredPops() []*PopSpend {
 	if x != nil {
 		return x.DeclaredPops
@@ -1433,8 +1531,11 @@ type PopSpend struct {
 	MeteredMicros int64                  `protobuf:"varint,3,opt,name=metered_micros,json=meteredMicros,proto3" json:"metered_micros,omitempty"`
 	LoggedBytes   int64                  `protobuf:"varint,4,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
 	LoggedMicros  int64                  `protobuf:"varint,5,opt,name=logged_micros,json=loggedMicros,proto3" json:"logged_micros,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The requests count only while they have a fee.
+	MeteredRequests int64 `protobuf:"varint,300,opt,name=metered_requests,json=meteredRequests,proto3" json:"metered_requests,omitempty"`
+	LoggedRequests  int64 `protobuf:"varint,301,opt,name=logged_requests,json=loggedRequests,proto3" json:"logged_requests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PopSpend) Reset() {
@@ -1502,6 +1603,20 @@ func (x *PopSpend) GetLoggedMicros() int64 {
 	return 0
 }
 
+func (x *PopSpend) GetMeteredRequests() int64 {
+	if x != nil {
+		return x.MeteredRequests
+	}
+	return 0
+}
+
+func (x *PopSpend) GetLoggedRequests() int64 {
+	if x != nil {
+		return x.LoggedRequests
+	}
+	return 0
+}
+
 // SpendPeriod is the metered spend of consecutive budget windows. Its lists are indexed by provider.
 type SpendPeriod struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1509,10 +1624,11 @@ type SpendPeriod struct {
 	UntilMs        int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	ProviderBytes  []int64                `protobuf:"varint,3,rep,packed,name=provider_bytes,json=providerBytes,proto3" json:"provider_bytes,omitempty"`
 	ProviderMicros []int64                `protobuf:"varint,4,rep,packed,name=provider_micros,json=providerMicros,proto3" json:"provider_micros,omitempty"`
-	// channel_micros is as in WindowSpend.
-	ChannelMicros []int64 `protobuf:"varint,60,rep,packed,name=channel_micros,json=channelMicros,proto3" json:"channel_micros,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// channel_micros and provider_requests are as in WindowSpend.
+	ChannelMicros    []int64 `protobuf:"varint,60,rep,packed,name=channel_micros,json=channelMicros,proto3" json:"channel_micros,omitempty"`
+	ProviderRequests []int64 `protobuf:"varint,300,rep,packed,name=provider_requests,json=providerRequests,proto3" json:"provider_requests,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SpendPeriod) Reset() {
@@ -1576,6 +1692,13 @@ func (x *SpendPeriod) GetProviderMicros() []int64 {
 func (x *SpendPeriod) GetChannelMicros() []int64 {
 	if x != nil {
 		return x.ChannelMicros
+	}
+	return nil
+}
+
+func (x *SpendPeriod) GetProviderRequests() []int64 {
+	if x != nil {
+		return x.ProviderRequests
 	}
 	return nil
 }
@@ -1676,10 +1799,12 @@ type LedgerSnapshot struct {
 	Accounts         []*Account     `protobuf:"bytes,100,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	AudienceRate     int64          `protobuf:"varint,101,opt,name=audience_rate,json=audienceRate,proto3" json:"audience_rate,omitempty"`
 	// No round was committed between gap_from_ms and gap_until_ms, which is the latest long interval of that kind.
-	GapFromMs     int64 `protobuf:"varint,102,opt,name=gap_from_ms,json=gapFromMs,proto3" json:"gap_from_ms,omitempty"`
-	GapUntilMs    int64 `protobuf:"varint,103,opt,name=gap_until_ms,json=gapUntilMs,proto3" json:"gap_until_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GapFromMs      int64   `protobuf:"varint,102,opt,name=gap_from_ms,json=gapFromMs,proto3" json:"gap_from_ms,omitempty"`
+	GapUntilMs     int64   `protobuf:"varint,103,opt,name=gap_until_ms,json=gapUntilMs,proto3" json:"gap_until_ms,omitempty"`
+	OverheadRate   int64   `protobuf:"varint,104,opt,name=overhead_rate,json=overheadRate,proto3" json:"overhead_rate,omitempty"`
+	OverheadMicros float64 `protobuf:"fixed64,105,opt,name=overhead_micros,json=overheadMicros,proto3" json:"overhead_micros,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot) Reset() {
@@ -1803,6 +1928,20 @@ func (x *LedgerSnapshot) GetGapUntilMs() int64 {
 	return 0
 }
 
+func (x *LedgerSnapshot) GetOverheadRate() int64 {
+	if x != nil {
+		return x.OverheadRate
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot) GetOverheadMicros() float64 {
+	if x != nil {
+		return x.OverheadMicros
+	}
+	return 0
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
@@ -1816,7 +1955,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\fread_barrier\x18\x05 \x01(\v2\x12.steer.ReadBarrierH\x00R\vreadBarrier\x12'\n" +
 	"\x06freeze\x18\x06 \x01(\v2\r.steer.FreezeH\x00R\x06freezeB\b\n" +
 	"\x06changeJ\x04\b2\x103J\x04\b<\x10?\"\r\n" +
-	"\vReadBarrier\"\xd7\x02\n" +
+	"\vReadBarrier\"\xa5\x03\n" +
 	"\x05Round\x12\x17\n" +
 	"\abase_ms\x18\x01 \x01(\x03R\x06baseMs\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\x12\x13\n" +
@@ -1826,7 +1965,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"level_kbps\x18\a \x01(\x01R\tlevelKbps\x12*\n" +
 	"\baccounts\x18d \x03(\v2\x0e.steer.AccountR\baccounts\x12#\n" +
-	"\raudience_rate\x18e \x01(\x03R\faudienceRateJ\x04\b\x05\x10\x06J\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\raudience_rate\x18e \x01(\x03R\faudienceRate\x12#\n" +
+	"\roverhead_rate\x18f \x01(\x03R\foverheadRate\x12'\n" +
+	"\x0foverhead_micros\x18g \x01(\x01R\x0eoverheadMicrosJ\x04\b\x05\x10\x06J\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b(\x10)J\x04\b2\x103J\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"t\n" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x13\n" +
@@ -1840,7 +1981,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\arebuilt\x18\x04 \x01(\v2\x16.steer.RebuiltAccountsR\arebuilt\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1d\n" +
 	"\n" +
-	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xd6\x02\n" +
+	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xa0\x03\n" +
 	"\aReceipt\x12\x1e\n" +
 	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12,\n" +
 	"\x12spent_bound_micros\x18\x02 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
@@ -1853,7 +1994,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\rmanifest_rate\x18\x0e \x01(\x03R\fmanifestRate\x12\x1d\n" +
 	"\n" +
 	"stuck_pops\x18\x0f \x03(\rR\tstuckPops\x12!\n" +
-	"\fstuck_micros\x18\x10 \x01(\x03R\vstuckMicrosJ\x04\b\x04\x10\x05J\x04\b\n" +
+	"\fstuck_micros\x18\x10 \x01(\x03R\vstuckMicros\x12+\n" +
+	"\x06silent\x18\x11 \x01(\v2\x13.steer.SilentFloorsR\x06silent\x12\x1b\n" +
+	"\tidle_rate\x18\x12 \x01(\x03R\bidleRateJ\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\v\"\x8b\x02\n" +
 	"\x0fRebuiltAccounts\x12,\n" +
 	"\x12spent_bound_micros\x18\x01 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
@@ -1870,7 +2013,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\awindows\x18\x04 \x03(\v2\x12.steer.WindowSpendR\awindows\x12#\n" +
 	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\x123\n" +
 	"\funattributed\x18\x1f \x03(\v2\x0f.steer.EstimateR\funattributed\x123\n" +
-	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudienceJ\x04\b\x03\x10\x04\"\xd6\x04\n" +
+	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudienceJ\x04\b\x03\x10\x04\"\xa3\x05\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12)\n" +
 	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12>\n" +
@@ -1886,18 +2029,18 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06floors\x18\x14 \x01(\v2\x0e.steer.SilenceR\x06floors\x12,\n" +
 	"\tmanifests\x18\x15 \x01(\v2\x0e.steer.SilenceR\tmanifests\x12!\n" +
 	"\fshifted_rate\x18\x16 \x01(\x01R\vshiftedRate\x12)\n" +
-	"\x10shortfall_micros\x18\x17 \x01(\x03R\x0fshortfallMicrosJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
-	"\x10\r\"Y\n" +
+	"\x10shortfall_micros\x18\x17 \x01(\x03R\x0fshortfallMicros\x12!\n" +
+	"\flogged_bytes\x18\x18 \x01(\x03R\vloggedBytes\x12(\n" +
+	"\x0flogged_requests\x18\xac\x02 \x01(\x03R\x0eloggedRequestsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
+	"\x10\r\"M\n" +
 	"\aSilence\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
-	"activeRate\x12-\n" +
-	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\"\xfa\x04\n" +
-	"\x10AudienceEstimate\x12\x1f\n" +
-	"\vactive_rate\x18\x01 \x01(\x03R\n" +
-	"activeRate\x12!\n" +
+	"activeRate\x12\x1b\n" +
+	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRateJ\x04\b\x02\x10\x03\"\xad\x05\n" +
+	"\x10AudienceEstimate\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12+\n" +
-	"\x06silent\x18\x03 \x03(\v2\x13.steer.SilentFloorsR\x06silent\x121\n" +
-	"\tduplicate\x18\x04 \x01(\v2\x13.steer.SilentFloorsR\tduplicate\x12%\n" +
+	"\x06silent\x18\x03 \x03(\v2\x13.steer.SilentFloorsR\x06silent\x12>\n" +
+	"\x10silent_manifests\x18\x0e \x03(\v2\x13.steer.SilentFloorsR\x0fsilentManifests\x12%\n" +
 	"\x0emanifest_count\x18\x05 \x01(\x01R\rmanifestCount\x12#\n" +
 	"\rmanifest_rate\x18\x06 \x01(\x01R\fmanifestRate\x12'\n" +
 	"\x0fdeparture_count\x18\a \x01(\x01R\x0edepartureCount\x12%\n" +
@@ -1906,14 +2049,23 @@ const file_ledger_proto_rawDesc = "" +
 	"\vviewer_peak\x18\n" +
 	" \x01(\v2\x11.steer.RecentPeakR\n" +
 	"viewerPeak\x12)\n" +
-	"\x10settings_version\x18\x14 \x01(\x04R\x0fsettingsVersion\x12-\n" +
-	"\ajoiners\x18\v \x03(\v2\x13.steer.SilentFloorsR\ajoiners\x12.\n" +
+	"\x10settings_version\x18\x14 \x01(\x04R\x0fsettingsVersion\x12.\n" +
 	"\tidle_peak\x18\f \x01(\v2\x11.steer.RecentPeakR\bidlePeak\x120\n" +
 	"\n" +
-	"floor_peak\x18\r \x01(\v2\x11.steer.RecentPeakR\tfloorPeak\"=\n" +
+	"floor_peak\x18\r \x01(\v2\x11.steer.RecentPeakR\tfloorPeak\x120\n" +
+	"\n" +
+	"gated_peak\x18\x0f \x01(\v2\x11.steer.RecentPeakR\tgatedPeak\x120\n" +
+	"\n" +
+	"shown_peak\x18\x10 \x01(\v2\x11.steer.RecentPeakR\tshownPeakJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05J\x04\b\v\x10\f\"\xc1\x01\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"[\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12 \n" +
+	"\fsilent_at_ms\x18\x03 \x01(\x03R\n" +
+	"silentAtMs\x12\x1d\n" +
+	"\n" +
+	"pop_number\x18\x04 \x01(\rR\tpopNumber\x12$\n" +
+	"\x0emay_have_moved\x18\x05 \x01(\bR\fmayHaveMoved\x12\x1b\n" +
+	"\tis_joiner\x18\x06 \x01(\bR\bisJoiner\"[\n" +
 	"\n" +
 	"RecentPeak\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x18\n" +
@@ -1925,7 +2077,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06micros\x18\x03 \x01(\x03R\x06micros\x12\x1f\n" +
 	"\vused_micros\x18\x04 \x01(\x03R\n" +
 	"usedMicros\x12%\n" +
-	"\x0emodeled_micros\x18\x06 \x01(\x03R\rmodeledMicrosJ\x04\b\x05\x10\x06\"\xc9\x02\n" +
+	"\x0emodeled_micros\x18\x06 \x01(\x03R\rmodeledMicrosJ\x04\b\x05\x10\x06\"\xf7\x02\n" +
 	"\vWindowSpend\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x12R\x06window\x12!\n" +
 	"\fbound_micros\x18\x02 \x01(\x03R\vboundMicros\x12%\n" +
@@ -1933,26 +2085,30 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fprovider_micros\x18\x04 \x03(\x03R\x0eproviderMicros\x12!\n" +
 	"\flogged_bytes\x18< \x03(\x03R\vloggedBytes\x12#\n" +
 	"\rlogged_micros\x18= \x03(\x03R\floggedMicros\x12%\n" +
-	"\x0echannel_micros\x18> \x03(\x03R\rchannelMicros\x124\n" +
-	"\rdeclared_pops\x18\x06 \x03(\v2\x0f.steer.PopSpendR\fdeclaredPopsJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xb0\x01\n" +
+	"\x0echannel_micros\x18> \x03(\x03R\rchannelMicros\x12,\n" +
+	"\x11provider_requests\x18\xac\x02 \x03(\x03R\x10providerRequests\x124\n" +
+	"\rdeclared_pops\x18\x06 \x03(\v2\x0f.steer.PopSpendR\fdeclaredPopsJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\x86\x02\n" +
 	"\bPopSpend\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12#\n" +
 	"\rmetered_bytes\x18\x02 \x01(\x03R\fmeteredBytes\x12%\n" +
 	"\x0emetered_micros\x18\x03 \x01(\x03R\rmeteredMicros\x12!\n" +
 	"\flogged_bytes\x18\x04 \x01(\x03R\vloggedBytes\x12#\n" +
-	"\rlogged_micros\x18\x05 \x01(\x03R\floggedMicros\"\xb8\x01\n" +
+	"\rlogged_micros\x18\x05 \x01(\x03R\floggedMicros\x12*\n" +
+	"\x10metered_requests\x18\xac\x02 \x01(\x03R\x0fmeteredRequests\x12(\n" +
+	"\x0flogged_requests\x18\xad\x02 \x01(\x03R\x0eloggedRequests\"\xe6\x01\n" +
 	"\vSpendPeriod\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12%\n" +
 	"\x0eprovider_bytes\x18\x03 \x03(\x03R\rproviderBytes\x12'\n" +
 	"\x0fprovider_micros\x18\x04 \x03(\x03R\x0eproviderMicros\x12%\n" +
-	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\"\xba\x01\n" +
+	"\x0echannel_micros\x18< \x03(\x03R\rchannelMicros\x12,\n" +
+	"\x11provider_requests\x18\xac\x02 \x03(\x03R\x10providerRequests\"\xba\x01\n" +
 	"\aAccount\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\x05slice\x18\x02 \x01(\v2\f.steer.SliceR\x05slice\x12-\n" +
 	"\tliability\x18\x03 \x01(\v2\x0f.steer.ScheduleR\tliability\x12)\n" +
 	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12\x1b\n" +
-	"\tseat_rate\x18\x05 \x01(\x03R\bseatRate\"\xb4\x04\n" +
+	"\tseat_rate\x18\x05 \x01(\x03R\bseatRate\"\x82\x05\n" +
 	"\x0eLedgerSnapshot\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.steer.SettingsHistoryR\bsettings\x12\x1e\n" +
 	"\vround_at_ms\x18\x02 \x01(\x03R\troundAtMs\x12,\n" +
@@ -1968,7 +2124,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\raudience_rate\x18e \x01(\x03R\faudienceRate\x12\x1e\n" +
 	"\vgap_from_ms\x18f \x01(\x03R\tgapFromMs\x12 \n" +
 	"\fgap_until_ms\x18g \x01(\x03R\n" +
-	"gapUntilMsJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\bF\x10GB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"gapUntilMs\x12#\n" +
+	"\roverhead_rate\x18h \x01(\x03R\foverheadRate\x12'\n" +
+	"\x0foverhead_micros\x18i \x01(\x01R\x0eoverheadMicrosJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\bF\x10GB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -2022,38 +2180,39 @@ var file_ledger_proto_depIdxs = []int32{
 	19, // 8: steer.Halt.settings:type_name -> steer.Settings
 	6,  // 9: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
 	21, // 10: steer.Receipt.liability:type_name -> steer.Schedule
-	7,  // 11: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
-	17, // 12: steer.RebuiltAccounts.accounts:type_name -> steer.Account
-	8,  // 13: steer.MeterState.pops:type_name -> steer.PopMeter
-	14, // 14: steer.MeterState.windows:type_name -> steer.WindowSpend
-	13, // 15: steer.MeterState.unattributed:type_name -> steer.Estimate
-	10, // 16: steer.MeterState.audience:type_name -> steer.AudienceEstimate
-	22, // 17: steer.PopMeter.reading:type_name -> steer.MeterReading
-	13, // 18: steer.PopMeter.charges:type_name -> steer.Estimate
-	22, // 19: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
-	9,  // 20: steer.PopMeter.floors:type_name -> steer.Silence
-	9,  // 21: steer.PopMeter.manifests:type_name -> steer.Silence
-	11, // 22: steer.Silence.entries:type_name -> steer.SilentFloors
+	11, // 11: steer.Receipt.silent:type_name -> steer.SilentFloors
+	7,  // 12: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
+	17, // 13: steer.RebuiltAccounts.accounts:type_name -> steer.Account
+	8,  // 14: steer.MeterState.pops:type_name -> steer.PopMeter
+	14, // 15: steer.MeterState.windows:type_name -> steer.WindowSpend
+	13, // 16: steer.MeterState.unattributed:type_name -> steer.Estimate
+	10, // 17: steer.MeterState.audience:type_name -> steer.AudienceEstimate
+	22, // 18: steer.PopMeter.reading:type_name -> steer.MeterReading
+	13, // 19: steer.PopMeter.charges:type_name -> steer.Estimate
+	22, // 20: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
+	9,  // 21: steer.PopMeter.floors:type_name -> steer.Silence
+	9,  // 22: steer.PopMeter.manifests:type_name -> steer.Silence
 	11, // 23: steer.AudienceEstimate.silent:type_name -> steer.SilentFloors
-	11, // 24: steer.AudienceEstimate.duplicate:type_name -> steer.SilentFloors
+	11, // 24: steer.AudienceEstimate.silent_manifests:type_name -> steer.SilentFloors
 	12, // 25: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
 	12, // 26: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
-	11, // 27: steer.AudienceEstimate.joiners:type_name -> steer.SilentFloors
-	12, // 28: steer.AudienceEstimate.idle_peak:type_name -> steer.RecentPeak
-	12, // 29: steer.AudienceEstimate.floor_peak:type_name -> steer.RecentPeak
-	15, // 30: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	23, // 31: steer.Account.slice:type_name -> steer.Slice
-	21, // 32: steer.Account.liability:type_name -> steer.Schedule
-	24, // 33: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 34: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 35: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	16, // 36: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	17, // 37: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	12, // 27: steer.AudienceEstimate.idle_peak:type_name -> steer.RecentPeak
+	12, // 28: steer.AudienceEstimate.floor_peak:type_name -> steer.RecentPeak
+	12, // 29: steer.AudienceEstimate.gated_peak:type_name -> steer.RecentPeak
+	12, // 30: steer.AudienceEstimate.shown_peak:type_name -> steer.RecentPeak
+	15, // 31: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	23, // 32: steer.Account.slice:type_name -> steer.Slice
+	21, // 33: steer.Account.liability:type_name -> steer.Schedule
+	24, // 34: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 35: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 36: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	16, // 37: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	17, // 38: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

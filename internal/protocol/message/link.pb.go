@@ -38,12 +38,13 @@ type LinkHeader struct {
 	SystemErrorMs int64 `protobuf:"zigzag64,14,opt,name=system_error_ms,json=systemErrorMs,proto3" json:"system_error_ms,omitempty"`
 	// report_lag_ms is a pop-agent's steady clock minus its PoPs' timestamps on arrival, if any PoP has reported.
 	ReportLagMs *int64 `protobuf:"zigzag64,15,opt,name=report_lag_ms,json=reportLagMs,proto3,oneof" json:"report_lag_ms,omitempty"`
-	// settings_changed_at_ms is the time at which settings_version was made.
-	SettingsChangedAtMs int64 `protobuf:"varint,16,opt,name=settings_changed_at_ms,json=settingsChangedAtMs,proto3" json:"settings_changed_at_ms,omitempty"`
 	// freeze_rank orders the sender's newest freeze order among all others, or is 0 if it has none.
 	FreezeRank int64 `protobuf:"varint,17,opt,name=freeze_rank,json=freezeRank,proto3" json:"freeze_rank,omitempty"`
 	// is_stopping means that the sender is handing over its work.
-	IsStopping    bool `protobuf:"varint,18,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	IsStopping bool `protobuf:"varint,18,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// history_id and generation are those of the sender's settings. Both are unknown while settings_version is 0.
+	HistoryId     uint64 `protobuf:"fixed64,19,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Generation    uint64 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,13 +142,6 @@ func (x *LinkHeader) GetReportLagMs() int64 {
 	return 0
 }
 
-func (x *LinkHeader) GetSettingsChangedAtMs() int64 {
-	if x != nil {
-		return x.SettingsChangedAtMs
-	}
-	return 0
-}
-
 func (x *LinkHeader) GetFreezeRank() int64 {
 	if x != nil {
 		return x.FreezeRank
@@ -162,12 +156,26 @@ func (x *LinkHeader) GetIsStopping() bool {
 	return false
 }
 
+func (x *LinkHeader) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *LinkHeader) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_link_proto protoreflect.FileDescriptor
 
 const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"link.proto\x12\x05steer\"\xfb\x03\n" +
+	"link.proto\x12\x05steer\"\x8b\x04\n" +
 	"\n" +
 	"LinkHeader\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
@@ -179,13 +187,17 @@ const file_link_proto_rawDesc = "" +
 	"\x0freply_requested\x18\x06 \x01(\bR\x0ereplyRequested\x12)\n" +
 	"\x10settings_version\x18\a \x01(\x04R\x0fsettingsVersion\x12&\n" +
 	"\x0fsystem_error_ms\x18\x0e \x01(\x12R\rsystemErrorMs\x12'\n" +
-	"\rreport_lag_ms\x18\x0f \x01(\x12H\x00R\vreportLagMs\x88\x01\x01\x123\n" +
-	"\x16settings_changed_at_ms\x18\x10 \x01(\x03R\x13settingsChangedAtMs\x12\x1f\n" +
+	"\rreport_lag_ms\x18\x0f \x01(\x12H\x00R\vreportLagMs\x88\x01\x01\x12\x1f\n" +
 	"\vfreeze_rank\x18\x11 \x01(\x03R\n" +
 	"freezeRank\x12\x1f\n" +
 	"\vis_stopping\x18\x12 \x01(\bR\n" +
-	"isStoppingB\x10\n" +
-	"\x0e_report_lag_msB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"isStopping\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x13 \x01(\x06R\thistoryId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x14 \x01(\x04R\n" +
+	"generationB\x10\n" +
+	"\x0e_report_lag_msJ\x04\b\x10\x10\x11B0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once

@@ -26,9 +26,11 @@ type SettingsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// is_recovery is set by a ledger whose log has lost the settings that the receiver has installed.
-	IsRecovery    bool `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRecovery bool `protobuf:"varint,2,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	// unconfirmed_digest asks instead for the settings that NodeStatus.unconfirmed_digest names.
+	UnconfirmedDigest uint64 `protobuf:"fixed64,3,opt,name=unconfirmed_digest,json=unconfirmedDigest,proto3" json:"unconfirmed_digest,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SettingsRequest) Reset() {
@@ -73,6 +75,13 @@ func (x *SettingsRequest) GetIsRecovery() bool {
 		return x.IsRecovery
 	}
 	return false
+}
+
+func (x *SettingsRequest) GetUnconfirmedDigest() uint64 {
+	if x != nil {
+		return x.UnconfirmedDigest
+	}
+	return 0
 }
 
 // Settings is one version of the operator's settings, complete in itself.
@@ -121,8 +130,10 @@ type Settings struct {
 	RequestedSeats []*RequestedSeats `protobuf:"bytes,125,rep,name=requested_seats,json=requestedSeats,proto3" json:"requested_seats,omitempty"`
 	// former_urls_expire_at_ms is the latest expiry of the media URLs from before a cut of budget.media_url_lifetime, or 0.
 	FormerUrlsExpireAtMs int64 `protobuf:"varint,140,opt,name=former_urls_expire_at_ms,json=formerUrlsExpireAtMs,proto3" json:"former_urls_expire_at_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// generation is absent until the first restore of the ledger.
+	Generation    *Generation `protobuf:"bytes,150,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -330,6 +341,77 @@ func (x *Settings) GetFormerUrlsExpireAtMs() int64 {
 	return 0
 }
 
+func (x *Settings) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+// Generation names the ledger's log that began with a restore.
+type Generation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// number is the settings version that the restore made.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// ledgers are the names of the restored nodes.
+	Ledgers []string `protobuf:"bytes,2,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
+	// signature is the certificate authority's, of the other fields and the history. It is empty if the restore lacked that key.
+	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Generation) Reset() {
+	*x = Generation{}
+	mi := &file_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Generation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Generation) ProtoMessage() {}
+
+func (x *Generation) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
+func (*Generation) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Generation) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Generation) GetLedgers() []string {
+	if x != nil {
+		return x.Ledgers
+	}
+	return nil
+}
+
+func (x *Generation) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // AgentRoleChange says that version made agent the primary or the standby of pop, in place of former_holder, which is its other one.
 // version is 0 if agent has had no role of that one.
 type AgentRoleChange struct {
@@ -346,7 +428,7 @@ type AgentRoleChange struct {
 
 func (x *AgentRoleChange) Reset() {
 	*x = AgentRoleChange{}
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +440,7 @@ func (x *AgentRoleChange) String() string {
 func (*AgentRoleChange) ProtoMessage() {}
 
 func (x *AgentRoleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +453,7 @@ func (x *AgentRoleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRoleChange.ProtoReflect.Descriptor instead.
 func (*AgentRoleChange) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{2}
+	return file_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AgentRoleChange) GetPop() uint32 {
@@ -420,7 +502,7 @@ type RequestedSeats struct {
 
 func (x *RequestedSeats) Reset() {
 	*x = RequestedSeats{}
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +514,7 @@ func (x *RequestedSeats) String() string {
 func (*RequestedSeats) ProtoMessage() {}
 
 func (x *RequestedSeats) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +527,7 @@ func (x *RequestedSeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestedSeats.ProtoReflect.Descriptor instead.
 func (*RequestedSeats) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{3}
+	return file_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RequestedSeats) GetEdge() string {
@@ -477,7 +559,7 @@ type FormerBaseURL struct {
 
 func (x *FormerBaseURL) Reset() {
 	*x = FormerBaseURL{}
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +571,7 @@ func (x *FormerBaseURL) String() string {
 func (*FormerBaseURL) ProtoMessage() {}
 
 func (x *FormerBaseURL) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +584,7 @@ func (x *FormerBaseURL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerBaseURL.ProtoReflect.Descriptor instead.
 func (*FormerBaseURL) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{4}
+	return file_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FormerBaseURL) GetPop() string {
@@ -547,7 +629,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +641,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +654,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{5}
+	return file_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Revision) GetHistoryId() uint64 {
@@ -600,7 +682,7 @@ type FieldChange struct {
 
 func (x *FieldChange) Reset() {
 	*x = FieldChange{}
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +694,7 @@ func (x *FieldChange) String() string {
 func (*FieldChange) ProtoMessage() {}
 
 func (x *FieldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +707,7 @@ func (x *FieldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldChange.ProtoReflect.Descriptor instead.
 func (*FieldChange) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{6}
+	return file_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FieldChange) GetField() string {
@@ -654,7 +736,7 @@ type FormerPrices struct {
 
 func (x *FormerPrices) Reset() {
 	*x = FormerPrices{}
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +748,7 @@ func (x *FormerPrices) String() string {
 func (*FormerPrices) ProtoMessage() {}
 
 func (x *FormerPrices) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +761,7 @@ func (x *FormerPrices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPrices.ProtoReflect.Descriptor instead.
 func (*FormerPrices) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{7}
+	return file_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FormerPrices) GetUntilMs() int64 {
@@ -709,7 +791,7 @@ type FormerHosts struct {
 
 func (x *FormerHosts) Reset() {
 	*x = FormerHosts{}
-	mi := &file_operator_proto_msgTypes[8]
+	mi := &file_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +803,7 @@ func (x *FormerHosts) String() string {
 func (*FormerHosts) ProtoMessage() {}
 
 func (x *FormerHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[8]
+	mi := &file_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +816,7 @@ func (x *FormerHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerHosts.ProtoReflect.Descriptor instead.
 func (*FormerHosts) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{8}
+	return file_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FormerHosts) GetShard() uint32 {
@@ -771,7 +853,7 @@ type DepartingNode struct {
 
 func (x *DepartingNode) Reset() {
 	*x = DepartingNode{}
-	mi := &file_operator_proto_msgTypes[9]
+	mi := &file_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +865,7 @@ func (x *DepartingNode) String() string {
 func (*DepartingNode) ProtoMessage() {}
 
 func (x *DepartingNode) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[9]
+	mi := &file_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +878,7 @@ func (x *DepartingNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepartingNode.ProtoReflect.Descriptor instead.
 func (*DepartingNode) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{9}
+	return file_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DepartingNode) GetName() string {
@@ -837,7 +919,7 @@ type SettingsHistory struct {
 
 func (x *SettingsHistory) Reset() {
 	*x = SettingsHistory{}
-	mi := &file_operator_proto_msgTypes[10]
+	mi := &file_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +931,7 @@ func (x *SettingsHistory) String() string {
 func (*SettingsHistory) ProtoMessage() {}
 
 func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[10]
+	mi := &file_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +944,7 @@ func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsHistory.ProtoReflect.Descriptor instead.
 func (*SettingsHistory) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{10}
+	return file_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SettingsHistory) GetVersions() []*Settings {
@@ -896,7 +978,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_operator_proto_msgTypes[11]
+	mi := &file_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +990,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[11]
+	mi := &file_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1003,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{11}
+	return file_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Override) GetId() uint64 {
@@ -1005,11 +1087,12 @@ var File_operator_proto protoreflect.FileDescriptor
 
 const file_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x0eoperator.proto\x12\x05steer\"L\n" +
+	"\x0eoperator.proto\x12\x05steer\"{\n" +
 	"\x0fSettingsRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
-	"isRecovery\"\xd5\b\n" +
+	"isRecovery\x12-\n" +
+	"\x12unconfirmed_digest\x18\x03 \x01(\x06R\x11unconfirmedDigest\"\x89\t\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -1038,7 +1121,15 @@ const file_operator_proto_rawDesc = "" +
 	"\x10former_base_urls\x18F \x03(\v2\x14.steer.FormerBaseURLR\x0eformerBaseUrls\x12D\n" +
 	"\x12agent_role_changes\x18U \x03(\v2\x16.steer.AgentRoleChangeR\x10agentRoleChanges\x12>\n" +
 	"\x0frequested_seats\x18} \x03(\v2\x15.steer.RequestedSeatsR\x0erequestedSeats\x127\n" +
-	"\x18former_urls_expire_at_ms\x18\x8c\x01 \x01(\x03R\x14formerUrlsExpireAtMs\"\x9d\x01\n" +
+	"\x18former_urls_expire_at_ms\x18\x8c\x01 \x01(\x03R\x14formerUrlsExpireAtMs\x122\n" +
+	"\n" +
+	"generation\x18\x96\x01 \x01(\v2\x11.steer.GenerationR\n" +
+	"generation\"\\\n" +
+	"\n" +
+	"Generation\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
+	"\aledgers\x18\x02 \x03(\tR\aledgers\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9d\x01\n" +
 	"\x0fAgentRoleChange\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x14\n" +
 	"\x05agent\x18\x02 \x01(\tR\x05agent\x12#\n" +
@@ -1102,37 +1193,39 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_operator_proto_goTypes = []any{
 	(*SettingsRequest)(nil), // 0: steer.SettingsRequest
 	(*Settings)(nil),        // 1: steer.Settings
-	(*AgentRoleChange)(nil), // 2: steer.AgentRoleChange
-	(*RequestedSeats)(nil),  // 3: steer.RequestedSeats
-	(*FormerBaseURL)(nil),   // 4: steer.FormerBaseURL
-	(*Revision)(nil),        // 5: steer.Revision
-	(*FieldChange)(nil),     // 6: steer.FieldChange
-	(*FormerPrices)(nil),    // 7: steer.FormerPrices
-	(*FormerHosts)(nil),     // 8: steer.FormerHosts
-	(*DepartingNode)(nil),   // 9: steer.DepartingNode
-	(*SettingsHistory)(nil), // 10: steer.SettingsHistory
-	(*Override)(nil),        // 11: steer.Override
+	(*Generation)(nil),      // 2: steer.Generation
+	(*AgentRoleChange)(nil), // 3: steer.AgentRoleChange
+	(*RequestedSeats)(nil),  // 4: steer.RequestedSeats
+	(*FormerBaseURL)(nil),   // 5: steer.FormerBaseURL
+	(*Revision)(nil),        // 6: steer.Revision
+	(*FieldChange)(nil),     // 7: steer.FieldChange
+	(*FormerPrices)(nil),    // 8: steer.FormerPrices
+	(*FormerHosts)(nil),     // 9: steer.FormerHosts
+	(*DepartingNode)(nil),   // 10: steer.DepartingNode
+	(*SettingsHistory)(nil), // 11: steer.SettingsHistory
+	(*Override)(nil),        // 12: steer.Override
 }
 var file_operator_proto_depIdxs = []int32{
-	11, // 0: steer.Settings.overrides:type_name -> steer.Override
-	9,  // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
-	8,  // 2: steer.Settings.former_hosts:type_name -> steer.FormerHosts
-	7,  // 3: steer.Settings.former_prices:type_name -> steer.FormerPrices
-	5,  // 4: steer.Settings.revision:type_name -> steer.Revision
-	6,  // 5: steer.Settings.field_changes:type_name -> steer.FieldChange
-	4,  // 6: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
-	2,  // 7: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
-	3,  // 8: steer.Settings.requested_seats:type_name -> steer.RequestedSeats
-	1,  // 9: steer.SettingsHistory.versions:type_name -> steer.Settings
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 0: steer.Settings.overrides:type_name -> steer.Override
+	10, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
+	9,  // 2: steer.Settings.former_hosts:type_name -> steer.FormerHosts
+	8,  // 3: steer.Settings.former_prices:type_name -> steer.FormerPrices
+	6,  // 4: steer.Settings.revision:type_name -> steer.Revision
+	7,  // 5: steer.Settings.field_changes:type_name -> steer.FieldChange
+	5,  // 6: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
+	3,  // 7: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
+	4,  // 8: steer.Settings.requested_seats:type_name -> steer.RequestedSeats
+	2,  // 9: steer.Settings.generation:type_name -> steer.Generation
+	1,  // 10: steer.SettingsHistory.versions:type_name -> steer.Settings
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -1146,7 +1239,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

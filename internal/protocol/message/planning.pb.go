@@ -389,8 +389,7 @@ type PopFigures struct {
 	TargetKbps uint32 `protobuf:"varint,3,opt,name=target_kbps,json=targetKbps,proto3" json:"target_kbps,omitempty"`
 	// viewer_count covers all shards.
 	ViewerCount uint32 `protobuf:"varint,4,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
-	// steady_kbps is the moving average of target_kbps, for sessions that follow a new ceiling slowly. If that limits nobody, it is at
-	// least what the region's capacity gives each expected viewer.
+	// steady_kbps is the moving average of target_kbps, for sessions that follow a new ceiling slowly.
 	SteadyKbps uint32 `protobuf:"varint,6,opt,name=steady_kbps,json=steadyKbps,proto3" json:"steady_kbps,omitempty"`
 	// mean_kbps is the mean bitrate of the sessions that obey target_kbps.
 	MeanKbps uint32 `protobuf:"varint,7,opt,name=mean_kbps,json=meanKbps,proto3" json:"mean_kbps,omitempty"`

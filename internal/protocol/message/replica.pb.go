@@ -595,9 +595,7 @@ type RecoveryAnswer struct {
 	// has_pruned is set if the sender cannot compare the two, because it has pruned the entry that the probe named.
 	HasPruned bool `protobuf:"varint,10,opt,name=has_pruned,json=hasPruned,proto3" json:"has_pruned,omitempty"`
 	// membership is the one at state.commit.
-	Membership *Membership `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
-	// is_provisional means that the recovering sender may know, or may yet learn, of voters that the receiver cannot find.
-	IsProvisional bool `protobuf:"varint,12,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	Membership    *Membership `protobuf:"bytes,11,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,13 +705,6 @@ func (x *RecoveryAnswer) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
-}
-
-func (x *RecoveryAnswer) GetIsProvisional() bool {
-	if x != nil {
-		return x.IsProvisional
-	}
-	return false
 }
 
 // SegmentRequest asks for a part of the audit segment that holds the record at index.
@@ -847,7 +838,7 @@ func (x *SegmentChunk) GetFirstRetainedIndex() uint64 {
 	return 0
 }
 
-// AuditBlock is a run of consecutive audit records. docs/storage.md describes the encoding.
+// AuditBlock is a run of consecutive audit records. Package replica describes the encoding.
 type AuditBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -1278,7 +1269,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x0finclude_entries\x18\x03 \x01(\bR\x0eincludeEntries\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x1f\n" +
 	"\vcommit_hash\x18\x05 \x01(\fR\n" +
-	"commitHash\"\xa4\x03\n" +
+	"commitHash\"\x83\x03\n" +
 	"\x0eRecoveryAnswer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1c\n" +
@@ -1296,8 +1287,7 @@ const file_replica_proto_rawDesc = "" +
 	" \x01(\bR\thasPruned\x121\n" +
 	"\n" +
 	"membership\x18\v \x01(\v2\x11.steer.MembershipR\n" +
-	"membership\x12%\n" +
-	"\x0eis_provisional\x18\f \x01(\bR\risProvisional\">\n" +
+	"membershipJ\x04\b\f\x10\r\">\n" +
 	"\x0eSegmentRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x96\x01\n" +

@@ -19,14 +19,14 @@ func IsAuthorized(payload proto.Message, sender, receiver config.Role) bool {
 		return sender == config.RoleController
 	case *TokenGrants, *CapacityShares, *MeterReadings, *SharePriorities:
 		return sender == config.RolePopAgent
-	case *AgentHeartbeat, *AgentSnapshot, *AgentReceipt, *AgentClaim, *AgentClaimReply:
+	case *AgentHeartbeat, *AgentMirror, *AgentMirrorAck, *WitnessQuery, *WitnessReply:
 		return sender == config.RolePopAgent && receiver == config.RolePopAgent
 	case *SliceReply, *SpendPrice, *AggregatorMove:
 		return sender == config.RoleLedger
 	case *Settings:
-		return sender == config.RoleLedger || receiver == config.RoleEdge || receiver == config.RoleLedger
+		return sender == config.RoleLedger || receiver == config.RoleEdge || receiver == config.RoleLedger || sender == config.RoleController
 	case *SettingsRequest:
-		return receiver == config.RoleLedger || sender == config.RoleEdge || sender == config.RoleLedger
+		return receiver == config.RoleLedger || sender == config.RoleEdge || sender == config.RoleLedger || receiver == config.RoleController
 	case *Freeze:
 		return sender == config.RoleLedger || sender == config.RoleEdge && (receiver == config.RoleEdge || isPoolRelay(receiver)) ||
 			isPoolRelay(sender) && receiver == config.RoleEdge

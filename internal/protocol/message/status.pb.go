@@ -49,9 +49,19 @@ type NodeStatus struct {
 	Problems         []*Problem  `protobuf:"bytes,70,rep,name=problems,proto3" json:"problems,omitempty"`
 	LedGroups        []*LedGroup `protobuf:"bytes,90,rep,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
 	// admin_address is that of a pool's member, which the settings do not list.
-	AdminAddress  string `protobuf:"bytes,170,opt,name=admin_address,json=adminAddress,proto3" json:"admin_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AdminAddress string `protobuf:"bytes,170,opt,name=admin_address,json=adminAddress,proto3" json:"admin_address,omitempty"`
+	// generation is that of the installed settings. generation_changed_at_ms is 0 unless this process has had another.
+	Generation            uint64 `protobuf:"varint,180,opt,name=generation,proto3" json:"generation,omitempty"`
+	GenerationChangedAtMs int64  `protobuf:"varint,181,opt,name=generation_changed_at_ms,json=generationChangedAtMs,proto3" json:"generation_changed_at_ms,omitempty"`
+	// These describe later settings than the installed ones, from a directory that named no deployment.
+	UnconfirmedDigest   uint64    `protobuf:"fixed64,182,opt,name=unconfirmed_digest,json=unconfirmedDigest,proto3" json:"unconfirmed_digest,omitempty"`
+	UnconfirmedRevision *Revision `protobuf:"bytes,183,opt,name=unconfirmed_revision,json=unconfirmedRevision,proto3" json:"unconfirmed_revision,omitempty"`
+	// members are all members of pools that the node has had contact with since members_known_from_ms. Both are set only with
+	// generation_changed_at_ms.
+	Members            []string `protobuf:"bytes,184,rep,name=members,proto3" json:"members,omitempty"`
+	MembersKnownFromMs int64    `protobuf:"varint,185,opt,name=members_known_from_ms,json=membersKnownFromMs,proto3" json:"members_known_from_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -215,6 +225,48 @@ func (x *NodeStatus) GetAdminAddress() string {
 		return x.AdminAddress
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetGenerationChangedAtMs() int64 {
+	if x != nil {
+		return x.GenerationChangedAtMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetUnconfirmedDigest() uint64 {
+	if x != nil {
+		return x.UnconfirmedDigest
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetUnconfirmedRevision() *Revision {
+	if x != nil {
+		return x.UnconfirmedRevision
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetMembersKnownFromMs() int64 {
+	if x != nil {
+		return x.MembersKnownFromMs
+	}
+	return 0
 }
 
 // LedGroup is the membership of a Raft group, according to its leader.
@@ -698,8 +750,14 @@ type EdgeStatus struct {
 	IsStarting bool `protobuf:"varint,73,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
 	// late_logs has a sample for each provider whose late lines arrived in a window that has just ended.
 	LateLogs []*LateLogSample `protobuf:"bytes,74,rep,name=late_logs,json=lateLogs,proto3" json:"late_logs,omitempty"`
+	// logged_at_ms has the time of the newest log line with bytes, by PoP index. It ends at the last PoP that has one.
+	LoggedAtMs []int64 `protobuf:"varint,210,rep,packed,name=logged_at_ms,json=loggedAtMs,proto3" json:"logged_at_ms,omitempty"`
 	// receipt is that of the edge's newest BudgetTerms.
-	Receipt       []byte `protobuf:"bytes,129,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt []byte `protobuf:"bytes,129,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// arms is absent in active mode.
+	Arms *ArmSamples `protobuf:"bytes,200,opt,name=arms,proto3" json:"arms,omitempty"`
+	// experience is present for a few seconds after each of its intervals.
+	Experience    *ExperiencePart `protobuf:"bytes,201,opt,name=experience,proto3" json:"experience,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,9 +918,30 @@ func (x *EdgeStatus) GetLateLogs() []*LateLogSample {
 	return nil
 }
 
+func (x *EdgeStatus) GetLoggedAtMs() []int64 {
+	if x != nil {
+		return x.LoggedAtMs
+	}
+	return nil
+}
+
 func (x *EdgeStatus) GetReceipt() []byte {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *EdgeStatus) GetArms() *ArmSamples {
+	if x != nil {
+		return x.Arms
+	}
+	return nil
+}
+
+func (x *EdgeStatus) GetExperience() *ExperiencePart {
+	if x != nil {
+		return x.Experience
 	}
 	return nil
 }
@@ -1297,8 +1376,11 @@ type PopStatus struct {
 	// failing_count and progress_count weigh the viewers' recent requests that failed, and that received bytes.
 	FailingCount  float32 `protobuf:"fixed32,31,opt,name=failing_count,json=failingCount,proto3" json:"failing_count,omitempty"`
 	ProgressCount float32 `protobuf:"fixed32,32,opt,name=progress_count,json=progressCount,proto3" json:"progress_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// metered_at_ms and cumulative_bytes are the newest meter reading, or 0.
+	MeteredAtMs     int64 `protobuf:"varint,40,opt,name=metered_at_ms,json=meteredAtMs,proto3" json:"metered_at_ms,omitempty"`
+	CumulativeBytes int64 `protobuf:"varint,41,opt,name=cumulative_bytes,json=cumulativeBytes,proto3" json:"cumulative_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PopStatus) Reset() {
@@ -1422,6 +1504,20 @@ func (x *PopStatus) GetProgressCount() float32 {
 	return 0
 }
 
+func (x *PopStatus) GetMeteredAtMs() int64 {
+	if x != nil {
+		return x.MeteredAtMs
+	}
+	return 0
+}
+
+func (x *PopStatus) GetCumulativeBytes() int64 {
+	if x != nil {
+		return x.CumulativeBytes
+	}
+	return 0
+}
+
 // LedgerStatus is one ledger replica's view of the current budget window. Amounts are micro-dollars.
 type LedgerStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1459,8 +1555,12 @@ type LedgerStatus struct {
 	ManifestViewerCount int64 `protobuf:"varint,81,opt,name=manifest_viewer_count,json=manifestViewerCount,proto3" json:"manifest_viewer_count,omitempty"`
 	// awaits_first_round means that this leader has not built a round in its term, so it sets only the fields that every replica does.
 	AwaitsFirstRound bool `protobuf:"varint,90,opt,name=awaits_first_round,json=awaitsFirstRound,proto3" json:"awaits_first_round,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// overhead_micros is reserved beside committed_micros, for the rest of the window's spend that no seat or credit has paid for.
+	OverheadMicros int64 `protobuf:"varint,100,opt,name=overhead_micros,json=overheadMicros,proto3" json:"overhead_micros,omitempty"`
+	// contracts has the providers with a commitment or a minimum share.
+	Contracts     []*ContractStatus `protobuf:"bytes,300,rep,name=contracts,proto3" json:"contracts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
@@ -1640,6 +1740,100 @@ func (x *LedgerStatus) GetAwaitsFirstRound() bool {
 	return false
 }
 
+func (x *LedgerStatus) GetOverheadMicros() int64 {
+	if x != nil {
+		return x.OverheadMicros
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetContracts() []*ContractStatus {
+	if x != nil {
+		return x.Contracts
+	}
+	return nil
+}
+
+// ContractStatus is one provider's current billing month.
+type ContractStatus struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Provider uint32                 `protobuf:"varint,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	// total_byte_count is that of all providers in the same time.
+	ByteCount      int64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	TotalByteCount int64 `protobuf:"varint,3,opt,name=total_byte_count,json=totalByteCount,proto3" json:"total_byte_count,omitempty"`
+	// current_share is the provider's part of the bitrate of the sessions that report.
+	CurrentShare float64 `protobuf:"fixed64,4,opt,name=current_share,json=currentShare,proto3" json:"current_share,omitempty"`
+	// is_yielding means that the provider stays below its minimum share although the planners prefer it.
+	IsYielding    bool `protobuf:"varint,5,opt,name=is_yielding,json=isYielding,proto3" json:"is_yielding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContractStatus) Reset() {
+	*x = ContractStatus{}
+	mi := &file_status_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContractStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContractStatus) ProtoMessage() {}
+
+func (x *ContractStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContractStatus.ProtoReflect.Descriptor instead.
+func (*ContractStatus) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ContractStatus) GetProvider() uint32 {
+	if x != nil {
+		return x.Provider
+	}
+	return 0
+}
+
+func (x *ContractStatus) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *ContractStatus) GetTotalByteCount() int64 {
+	if x != nil {
+		return x.TotalByteCount
+	}
+	return 0
+}
+
+func (x *ContractStatus) GetCurrentShare() float64 {
+	if x != nil {
+		return x.CurrentShare
+	}
+	return 0
+}
+
+func (x *ContractStatus) GetIsYielding() bool {
+	if x != nil {
+		return x.IsYielding
+	}
+	return false
+}
+
 // Freeze is the emergency freeze. Nodes gossip it, and the one with the highest changed_at_ms wins.
 type Freeze struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1658,7 +1852,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_status_proto_msgTypes[14]
+	mi := &file_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1864,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[14]
+	mi := &file_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1877,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{14}
+	return file_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Freeze) GetChangedAtMs() int64 {
@@ -1739,7 +1933,7 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\x05steer\x1a\x0eoperator.proto\x1a\x0eplanning.proto\"\xba\x06\n" +
+	"\fstatus.proto\x12\x05steer\x1a\x10experience.proto\x1a\x0eoperator.proto\x1a\x0eplanning.proto\"\xd9\b\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\rcreated_at_ms\x18\x01 \x01(\x03R\vcreatedAtMs\x12\"\n" +
@@ -1764,7 +1958,15 @@ const file_status_proto_rawDesc = "" +
 	"\bproblems\x18F \x03(\v2\x0e.steer.ProblemR\bproblems\x12.\n" +
 	"\n" +
 	"led_groups\x18Z \x03(\v2\x0f.steer.LedGroupR\tledGroups\x12$\n" +
-	"\radmin_address\x18\xaa\x01 \x01(\tR\fadminAddress\"q\n" +
+	"\radmin_address\x18\xaa\x01 \x01(\tR\fadminAddress\x12\x1f\n" +
+	"\n" +
+	"generation\x18\xb4\x01 \x01(\x04R\n" +
+	"generation\x128\n" +
+	"\x18generation_changed_at_ms\x18\xb5\x01 \x01(\x03R\x15generationChangedAtMs\x12.\n" +
+	"\x12unconfirmed_digest\x18\xb6\x01 \x01(\x06R\x11unconfirmedDigest\x12C\n" +
+	"\x14unconfirmed_revision\x18\xb7\x01 \x01(\v2\x0f.steer.RevisionR\x13unconfirmedRevision\x12\x19\n" +
+	"\amembers\x18\xb8\x01 \x03(\tR\amembers\x122\n" +
+	"\x15members_known_from_ms\x18\xb9\x01 \x01(\x03R\x12membersKnownFromMs\"q\n" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1803,7 +2005,7 @@ const file_status_proto_rawDesc = "" +
 	"\tMoveCount\x12\x19\n" +
 	"\bfrom_pop\x18\x01 \x01(\rR\afromPop\x12\x15\n" +
 	"\x06to_pop\x18\x02 \x01(\rR\x05toPop\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x03R\x05count\"\xab\x06\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\"\xae\a\n" +
 	"\n" +
 	"EdgeStatus\x12*\n" +
 	"\aregions\x18\x01 \x03(\v2\x10.steer.HeadcountR\aregions\x12$\n" +
@@ -1826,8 +2028,14 @@ const file_status_proto_rawDesc = "" +
 	"\ris_recounting\x18H \x01(\bR\fisRecounting\x12\x1f\n" +
 	"\vis_starting\x18I \x01(\bR\n" +
 	"isStarting\x121\n" +
-	"\tlate_logs\x18J \x03(\v2\x14.steer.LateLogSampleR\blateLogs\x12\x19\n" +
-	"\areceipt\x18\x81\x01 \x01(\fR\areceiptJ\x05\b}\x10\x81\x01\"\xd6\x01\n" +
+	"\tlate_logs\x18J \x03(\v2\x14.steer.LateLogSampleR\blateLogs\x12!\n" +
+	"\flogged_at_ms\x18\xd2\x01 \x03(\x03R\n" +
+	"loggedAtMs\x12\x19\n" +
+	"\areceipt\x18\x81\x01 \x01(\fR\areceipt\x12&\n" +
+	"\x04arms\x18\xc8\x01 \x01(\v2\x11.steer.ArmSamplesR\x04arms\x126\n" +
+	"\n" +
+	"experience\x18\xc9\x01 \x01(\v2\x15.steer.ExperiencePartR\n" +
+	"experienceJ\x05\b}\x10\x81\x01\"\xd6\x01\n" +
 	"\rLateLogSample\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\rR\bprovider\x12\"\n" +
 	"\rwindow_end_ms\x18\x02 \x01(\x03R\vwindowEndMs\x12.\n" +
@@ -1865,7 +2073,7 @@ const file_status_proto_rawDesc = "" +
 	"\x10troubled_viewers\x18\x04 \x03(\rR\x0ftroubledViewers\x12#\n" +
 	"\rdownload_kbps\x18\x05 \x03(\rR\fdownloadKbps\x12!\n" +
 	"\fbitrate_kbps\x18\x06 \x01(\rR\vbitrateKbps\x12'\n" +
-	"\x0fbitrate_viewers\x18\a \x01(\rR\x0ebitrateViewers\"\xd0\x03\n" +
+	"\x0fbitrate_viewers\x18\a \x01(\rR\x0ebitrateViewers\"\x9f\x04\n" +
 	"\tPopStatus\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12$\n" +
 	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\x12#\n" +
@@ -1881,7 +2089,9 @@ const file_status_proto_rawDesc = "" +
 	"\x0eadvert_problem\x18\x15 \x01(\tR\radvertProblem\x12%\n" +
 	"\x0eavailable_kbps\x18\x1e \x01(\x03R\ravailableKbps\x12#\n" +
 	"\rfailing_count\x18\x1f \x01(\x02R\ffailingCount\x12%\n" +
-	"\x0eprogress_count\x18  \x01(\x02R\rprogressCount\"\xca\x06\n" +
+	"\x0eprogress_count\x18  \x01(\x02R\rprogressCount\x12\"\n" +
+	"\rmetered_at_ms\x18( \x01(\x03R\vmeteredAtMs\x12)\n" +
+	"\x10cumulative_bytes\x18) \x01(\x03R\x0fcumulativeBytes\"\xa9\a\n" +
 	"\fLedgerStatus\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
@@ -1906,7 +2116,17 @@ const file_status_proto_rawDesc = "" +
 	"\x11hears_other_roles\x18G \x01(\bR\x0fhearsOtherRoles\x122\n" +
 	"\x15enforced_viewer_count\x18P \x01(\x03R\x13enforcedViewerCount\x122\n" +
 	"\x15manifest_viewer_count\x18Q \x01(\x03R\x13manifestViewerCount\x12,\n" +
-	"\x12awaits_first_round\x18Z \x01(\bR\x10awaitsFirstRound\"\xea\x01\n" +
+	"\x12awaits_first_round\x18Z \x01(\bR\x10awaitsFirstRound\x12'\n" +
+	"\x0foverhead_micros\x18d \x01(\x03R\x0eoverheadMicros\x124\n" +
+	"\tcontracts\x18\xac\x02 \x03(\v2\x15.steer.ContractStatusR\tcontracts\"\xbb\x01\n" +
+	"\x0eContractStatus\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\rR\bprovider\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12(\n" +
+	"\x10total_byte_count\x18\x03 \x01(\x03R\x0etotalByteCount\x12#\n" +
+	"\rcurrent_share\x18\x04 \x01(\x01R\fcurrentShare\x12\x1f\n" +
+	"\vis_yielding\x18\x05 \x01(\bR\n" +
+	"isYielding\"\xea\x01\n" +
 	"\x06Freeze\x12\"\n" +
 	"\rchanged_at_ms\x18\x01 \x01(\x03R\vchangedAtMs\x12\x16\n" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12\x16\n" +
@@ -1932,7 +2152,7 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_status_proto_goTypes = []any{
 	(*NodeStatus)(nil),     // 0: steer.NodeStatus
 	(*LedGroup)(nil),       // 1: steer.LedGroup
@@ -1948,42 +2168,49 @@ var file_status_proto_goTypes = []any{
 	(*IspLinks)(nil),       // 11: steer.IspLinks
 	(*PopStatus)(nil),      // 12: steer.PopStatus
 	(*LedgerStatus)(nil),   // 13: steer.LedgerStatus
-	(*Freeze)(nil),         // 14: steer.Freeze
-	(*Revision)(nil),       // 15: steer.Revision
-	(*Subscription)(nil),   // 16: steer.Subscription
-	(*ForecastErrors)(nil), // 17: steer.ForecastErrors
+	(*ContractStatus)(nil), // 14: steer.ContractStatus
+	(*Freeze)(nil),         // 15: steer.Freeze
+	(*Revision)(nil),       // 16: steer.Revision
+	(*ArmSamples)(nil),     // 17: steer.ArmSamples
+	(*ExperiencePart)(nil), // 18: steer.ExperiencePart
+	(*Subscription)(nil),   // 19: steer.Subscription
+	(*ForecastErrors)(nil), // 20: steer.ForecastErrors
 }
 var file_status_proto_depIdxs = []int32{
-	14, // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
+	15, // 0: steer.NodeStatus.freeze:type_name -> steer.Freeze
 	7,  // 1: steer.NodeStatus.edge:type_name -> steer.EdgeStatus
 	10, // 2: steer.NodeStatus.shards:type_name -> steer.ShardStatus
 	12, // 3: steer.NodeStatus.pops:type_name -> steer.PopStatus
 	13, // 4: steer.NodeStatus.ledger:type_name -> steer.LedgerStatus
 	4,  // 5: steer.NodeStatus.capacity_peaks:type_name -> steer.CapacityPeak
-	15, // 6: steer.NodeStatus.settings_revision:type_name -> steer.Revision
+	16, // 6: steer.NodeStatus.settings_revision:type_name -> steer.Revision
 	3,  // 7: steer.NodeStatus.disk:type_name -> steer.DiskStatus
 	2,  // 8: steer.NodeStatus.problems:type_name -> steer.Problem
 	1,  // 9: steer.NodeStatus.led_groups:type_name -> steer.LedGroup
-	5,  // 10: steer.EdgeStatus.regions:type_name -> steer.Headcount
-	5,  // 11: steer.EdgeStatus.pops:type_name -> steer.Headcount
-	5,  // 12: steer.EdgeStatus.worst_cohorts:type_name -> steer.Headcount
-	5,  // 13: steer.EdgeStatus.steered:type_name -> steer.Headcount
-	5,  // 14: steer.EdgeStatus.unsteered:type_name -> steer.Headcount
-	6,  // 15: steer.EdgeStatus.moves:type_name -> steer.MoveCount
-	5,  // 16: steer.EdgeStatus.channels:type_name -> steer.Headcount
-	5,  // 17: steer.EdgeStatus.isps:type_name -> steer.Headcount
-	5,  // 18: steer.EdgeStatus.shards:type_name -> steer.Headcount
-	8,  // 19: steer.EdgeStatus.late_logs:type_name -> steer.LateLogSample
-	9,  // 20: steer.LateLogSample.sessions:type_name -> steer.LoggedSession
-	11, // 21: steer.ShardStatus.links:type_name -> steer.IspLinks
-	16, // 22: steer.ShardStatus.subscription:type_name -> steer.Subscription
-	17, // 23: steer.ShardStatus.forecast_errors:type_name -> steer.ForecastErrors
-	14, // 24: steer.Freeze.superseded:type_name -> steer.Freeze
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	16, // 10: steer.NodeStatus.unconfirmed_revision:type_name -> steer.Revision
+	5,  // 11: steer.EdgeStatus.regions:type_name -> steer.Headcount
+	5,  // 12: steer.EdgeStatus.pops:type_name -> steer.Headcount
+	5,  // 13: steer.EdgeStatus.worst_cohorts:type_name -> steer.Headcount
+	5,  // 14: steer.EdgeStatus.steered:type_name -> steer.Headcount
+	5,  // 15: steer.EdgeStatus.unsteered:type_name -> steer.Headcount
+	6,  // 16: steer.EdgeStatus.moves:type_name -> steer.MoveCount
+	5,  // 17: steer.EdgeStatus.channels:type_name -> steer.Headcount
+	5,  // 18: steer.EdgeStatus.isps:type_name -> steer.Headcount
+	5,  // 19: steer.EdgeStatus.shards:type_name -> steer.Headcount
+	8,  // 20: steer.EdgeStatus.late_logs:type_name -> steer.LateLogSample
+	17, // 21: steer.EdgeStatus.arms:type_name -> steer.ArmSamples
+	18, // 22: steer.EdgeStatus.experience:type_name -> steer.ExperiencePart
+	9,  // 23: steer.LateLogSample.sessions:type_name -> steer.LoggedSession
+	11, // 24: steer.ShardStatus.links:type_name -> steer.IspLinks
+	19, // 25: steer.ShardStatus.subscription:type_name -> steer.Subscription
+	20, // 26: steer.ShardStatus.forecast_errors:type_name -> steer.ForecastErrors
+	14, // 27: steer.LedgerStatus.contracts:type_name -> steer.ContractStatus
+	15, // 28: steer.Freeze.superseded:type_name -> steer.Freeze
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -1991,6 +2218,7 @@ func file_status_proto_init() {
 	if File_status_proto != nil {
 		return
 	}
+	file_experience_proto_init()
 	file_operator_proto_init()
 	file_planning_proto_init()
 	type x struct{}
@@ -1999,7 +2227,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

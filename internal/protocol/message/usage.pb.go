@@ -228,7 +228,9 @@ type LogLines struct {
 	ByteCounts []int64                `protobuf:"varint,2,rep,packed,name=byte_counts,json=byteCounts,proto3" json:"byte_counts,omitempty"`
 	Deliveries []uint32               `protobuf:"varint,3,rep,packed,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// offsets_ms is each request's time since the start of the window. A missing one is 0.
-	OffsetsMs     []uint32 `protobuf:"varint,4,rep,packed,name=offsets_ms,json=offsetsMs,proto3" json:"offsets_ms,omitempty"`
+	OffsetsMs []uint32 `protobuf:"varint,4,rep,packed,name=offsets_ms,json=offsetsMs,proto3" json:"offsets_ms,omitempty"`
+	// line_counts is the lines of each delivery. It is empty in the list of lines.
+	LineCounts    []uint32 `protobuf:"varint,300,rep,packed,name=line_counts,json=lineCounts,proto3" json:"line_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *LogLines) GetDeliveries() []uint32 {
 func (x *LogLines) GetOffsetsMs() []uint32 {
 	if x != nil {
 		return x.OffsetsMs
+	}
+	return nil
+}
+
+func (x *LogLines) GetLineCounts() []uint32 {
+	if x != nil {
+		return x.LineCounts
 	}
 	return nil
 }
@@ -360,7 +369,7 @@ const file_usage_proto_rawDesc = "" +
 	"deliveries\x18\x04 \x01(\v2\x0f.steer.LogLinesR\n" +
 	"deliveries\x12\x1f\n" +
 	"\vhas_overlap\x18\x05 \x01(\bR\n" +
-	"hasOverlap\"\x82\x01\n" +
+	"hasOverlap\"\xa4\x01\n" +
 	"\bLogLines\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x1f\n" +
 	"\vbyte_counts\x18\x02 \x03(\x03R\n" +
@@ -369,7 +378,9 @@ const file_usage_proto_rawDesc = "" +
 	"deliveries\x18\x03 \x03(\rR\n" +
 	"deliveries\x12\x1d\n" +
 	"\n" +
-	"offsets_ms\x18\x04 \x03(\rR\toffsetsMs\"&\n" +
+	"offsets_ms\x18\x04 \x03(\rR\toffsetsMs\x12 \n" +
+	"\vline_counts\x18\xac\x02 \x03(\rR\n" +
+	"lineCounts\"&\n" +
 	"\fChannelUsage\x12\x16\n" +
 	"\x06micros\x18\x01 \x03(\x03R\x06microsB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 

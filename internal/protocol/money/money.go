@@ -15,11 +15,15 @@ type Micros int64
 // Price is micro-dollars per GB (10^9 bytes).
 type Price int64
 
+// RequestPrice is micro-dollars per million requests.
+type RequestPrice int64
+
 // Rate is a spend rate in units of 1 kbit/s at a Price of 1, so that bitrate x price is exact.
 type Rate int64
 
 const (
-	bytesPerGB = 1e9
+	bytesPerGB       = 1e9
+	requestsPerPrice = 1e6
 	// bitsPerGB converts Rate x milliseconds (bits x Price) to Micros.
 	bitsPerGB = 8 * bytesPerGB
 )
@@ -36,6 +40,16 @@ func (p Price) RateAt(kbps int64) Rate { return Rate(int64(p) * kbps) }
 // CostOf returns the cost of byteCount bytes, rounded up.
 func (p Price) CostOf(byteCount int64) Micros {
 	return Micros(multiplyDivide(int64(p), byteCount, bytesPerGB, bytesPerGB-1))
+}
+
+// CostOf returns the cost of requestCount requests, rounded up.
+func (p RequestPrice) CostOf(requestCount int64) Micros {
+	return Micros(multiplyDivide(int64(p), requestCount, requestsPerPrice, requestsPerPrice-1))
+}
+
+// RateAt returns the spend rate of requestCount requests in each period, rounded up.
+func (p RequestPrice) RateAt(requestCount int64, period clock.Millis) Rate {
+	return Rate(multiplyDivide(int64(p), requestCount*(bitsPerGB/requestsPerPrice), uint64(period), uint64(period)-1))
 }
 
 // CostOver returns the cost of r during duration, rounded up. A negative duration costs 0.

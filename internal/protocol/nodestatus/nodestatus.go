@@ -23,6 +23,7 @@ const (
 
 // Session is one viewer at its last report.
 type Session struct {
+	ID                                            uint64
 	Cohort                                        topology.CohortID
 	Pop                                           topology.PopID
 	Channel                                       topology.ChannelID
@@ -30,6 +31,8 @@ type Session struct {
 	IsStalled, IsSteered, IsUnmeasured, IsPassive bool
 	// LacksModule means that the player does not enforce its ceiling.
 	LacksModule bool
+	// HasState means that a stall would be known. IsWaiting means that playback is overdue to start.
+	HasState, IsWaiting bool
 }
 
 // AddTo counts the session, which must have a path, as weight viewers of group.

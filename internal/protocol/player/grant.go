@@ -6,6 +6,9 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// JoinRetryDelay is the Retry-After of a join that the session API refuses.
+const JoinRetryDelay = clock.Second
+
 // IdleTimeout is the time without a download after which a session's next request is an arrival at its PoP.
 const IdleTimeout clock.Millis = promise.IdleTimeoutMs
 

@@ -23,18 +23,19 @@ const (
 
 // popReport is the JSON form of telemetry.PopReport. The required numbers are pointers, because absent is not zero.
 type popReport struct {
-	Pop             string       `json:"pop"`
-	AtMs            clock.Millis `json:"at_ms"`
-	PreviousAtMs    clock.Millis `json:"previous_at_ms,omitempty"`
-	CapacityKbps    *int64       `json:"capacity_kbps,omitempty"`
-	LoadKbps        *int64       `json:"load_kbps,omitempty"`
-	Headroom        *int64       `json:"headroom,omitempty"`
-	HeadroomKbps    *int64       `json:"headroom_kbps,omitempty"`
-	ValidForMs      clock.Millis `json:"valid_for_ms,omitempty"`
-	CumulativeBytes *int64       `json:"cumulative_bytes,omitempty"`
-	MeterEpoch      uint64       `json:"meter_epoch,omitempty"`
-	MeteredAtMs     clock.Millis `json:"metered_at_ms,omitempty"`
-	UseStandby      bool         `json:"use_standby,omitempty"`
+	Pop                string       `json:"pop"`
+	AtMs               clock.Millis `json:"at_ms"`
+	PreviousAtMs       clock.Millis `json:"previous_at_ms,omitempty"`
+	CapacityKbps       *int64       `json:"capacity_kbps,omitempty"`
+	LoadKbps           *int64       `json:"load_kbps,omitempty"`
+	Headroom           *int64       `json:"headroom,omitempty"`
+	HeadroomKbps       *int64       `json:"headroom_kbps,omitempty"`
+	ValidForMs         clock.Millis `json:"valid_for_ms,omitempty"`
+	CumulativeBytes    *int64       `json:"cumulative_bytes,omitempty"`
+	CumulativeRequests int64        `json:"cumulative_requests,omitempty"`
+	MeterEpoch         uint64       `json:"meter_epoch,omitempty"`
+	MeteredAtMs        clock.Millis `json:"metered_at_ms,omitempty"`
+	UseStandby         bool         `json:"use_standby,omitempty"`
 }
 
 type popRequest struct {
@@ -123,6 +124,7 @@ func encodePopReport(name string, report telemetry.PopReport) popReport {
 	}
 	if report.MeteredAt != 0 {
 		encoded.CumulativeBytes = &report.CumulativeBytes
+		encoded.CumulativeRequests = report.CumulativeRequests
 		encoded.MeterEpoch = report.MeterEpoch
 		encoded.MeteredAtMs = report.MeteredAt
 	}
@@ -147,10 +149,11 @@ func (r *popReport) convert() (telemetry.PopReport, error) {
 	}
 	if r.CumulativeBytes != nil {
 		report.CumulativeBytes = *r.CumulativeBytes
+		report.CumulativeRequests = r.CumulativeRequests
 		report.MeterEpoch = r.MeterEpoch
 		report.MeteredAt = cmp.Or(r.MeteredAtMs, r.AtMs)
 	}
-	if min(report.CapacityKbps, report.LoadKbps, report.Headroom, report.HeadroomKbps, report.CumulativeBytes) < 0 ||
+	if min(report.CapacityKbps, report.LoadKbps, report.Headroom, report.HeadroomKbps, report.CumulativeBytes, r.CumulativeRequests) < 0 ||
 		min(report.MeteredAt, report.PreviousAt) < 0 {
 		return telemetry.PopReport{}, errors.New("no number may be negative")
 	}

@@ -22,7 +22,7 @@ func postPopReports(reports string, handleReport ReportFunc) *httptest.ResponseR
 func TestOffersAndMeterOnlyReportsAreDecodedAndAcknowledged(t *testing.T) {
 	var received []telemetry.PopReport
 	response := postPopReports(`
-		{"pop": "a", "at_ms": 5, "cumulative_bytes": 7, "metered_at_ms": 2},
+		{"pop": "a", "at_ms": 5, "cumulative_bytes": 7, "cumulative_requests": 3, "metered_at_ms": 2},
 		{"pop": "a", "at_ms": 6, "capacity_kbps": 9, "load_kbps": 1, "headroom": 3, "headroom_kbps": 4, "valid_for_ms": 10000},
 		{"pop": "a", "at_ms": 7, "capacity_kbps": 9, "load_kbps": 1, "headroom": 3, "headroom_kbps": 0},
 		{"pop": "a", "at_ms": 8, "cumulative_bytes": 7, "valid_for_ms": 10000}`,
@@ -31,7 +31,7 @@ func TestOffersAndMeterOnlyReportsAreDecodedAndAcknowledged(t *testing.T) {
 			return telemetry.AdvertAck{EffectiveAt: report.ValidFor}, nil
 		})
 	expected := []telemetry.PopReport{
-		{At: 5, IsMeterOnly: true, CumulativeBytes: 7, MeteredAt: 2},
+		{At: 5, IsMeterOnly: true, CumulativeBytes: 7, CumulativeRequests: 3, MeteredAt: 2},
 		{At: 6, CapacityKbps: 9, LoadKbps: 1, Headroom: 3, HeadroomKbps: 4, ValidFor: 10000},
 		{At: 7, CapacityKbps: 9, LoadKbps: 1},
 	}

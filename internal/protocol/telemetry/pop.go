@@ -44,6 +44,8 @@ type PopReport struct {
 	// CumulativeBytes is the billing meter at MeteredAt. A restarted counter has a new MeterEpoch.
 	CumulativeBytes int64
 	MeterEpoch      uint64
+	// CumulativeRequests belongs to the same meter, and is 0 if that counts no requests.
+	CumulativeRequests int64
 	// MeteredAt equals At for a live meter, is earlier for a delayed one, and is 0 if the report has no reading.
 	MeteredAt clock.Millis
 	// UseStandby gives Headroom to the PoP's standby agent. It is the same in every copy and retry of a report, so no

@@ -74,7 +74,7 @@ func (s *Server) startHandshakes() {
 			<-s.handshakeSlots
 			continue
 		}
-		if s.ctx.Err() != nil || time.Since(waiting.acceptedAt) > maxBacklogAge || s.tlsConfig != nil && hasPeerClosed(waiting.descriptor) {
+		if s.ctx.Err() != nil || time.Since(waiting.acceptedAt) > s.backlog.maxAge || s.tlsConfig != nil && hasPeerClosed(waiting.descriptor) {
 			s.dropClient(waiting)
 			<-s.handshakeSlots
 			continue

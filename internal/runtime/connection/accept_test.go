@@ -88,6 +88,15 @@ func TestBacklogServesTheNewestAndEvictsTheOldest(t *testing.T) {
 	}
 }
 
+func TestBacklogEvictsAnExpiredClient(t *testing.T) {
+	b, now := newBacklog(1), time.Now()
+	for _, age := range []time.Duration{0, maxBacklogAge, maxBacklogAge + 1} {
+		if _, isEvicted := b.push(waitingClient{acceptedAt: now.Add(age)}, false); isEvicted != (age > maxBacklogAge) {
+			t.Errorf("isEvicted is %t at an age of %v", isEvicted, age)
+		}
+	}
+}
+
 func TestOneProcessorFinishesHandshakesBeforeItStartsAll(t *testing.T) {
 	const clientCount = 200
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))

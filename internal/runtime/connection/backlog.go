@@ -28,12 +28,13 @@ type backlog struct {
 	mutex    *sync.Mutex
 	clients  []waitingClient
 	maxCount int
+	maxAge   time.Duration
 	// pushed has an element if a client may have been added since the last pop.
 	pushed chan struct{}
 }
 
 func newBacklog(processorCount int) backlog {
-	return backlog{mutex: &sync.Mutex{}, maxCount: processorCount * backlogPerProcessor, pushed: make(chan struct{}, 1)}
+	return backlog{mutex: &sync.Mutex{}, maxCount: processorCount * backlogPerProcessor, maxAge: maxBacklogAge, pushed: make(chan struct{}, 1)}
 }
 
 // push adds client. It removes the oldest one if the backlog overflows, if that one has expired, or if mustEvict is set.
@@ -42,7 +43,7 @@ func (b *backlog) push(client waitingClient, mustEvict bool) (oldest waitingClie
 	defer b.mutex.Unlock()
 	b.clients = append(b.clients, client)
 	oldest = b.clients[0]
-	isEvicted = mustEvict || len(b.clients) > b.maxCount || client.acceptedAt.Sub(oldest.acceptedAt) > maxBacklogAge
+	isEvicted = mustEvict || len(b.clients) > b.maxCount || client.acceptedAt.Sub(oldest.acceptedAt) > b.maxAge
 	if isEvicted {
 		b.clients = b.clients[1:]
 	}

@@ -191,7 +191,7 @@ func (l *Loop) serveConnection(c *Conn) {
 		l.serveRequest(c, l.input[:length])
 	case length == bufferSize:
 		l.refuseFlood(c, l.input[:])
-	case errors.Is(err, errWouldBlock):
+	case errors.Is(err, poller.ErrWouldBlock):
 		l.serveFrames(c, l.input[:length])
 	case errors.Is(err, io.EOF):
 		// A client that has closed its side needs no TLS alert.

@@ -69,6 +69,8 @@ func startServer(t *testing.T, configuration *tls.Config, timeout time.Duration,
 		Handler: mux, TLSConfig: configuration, ErrorLog: log.New(io.Discard, "", 0), ReadHeaderTimeout: timeout, IdleTimeout: timeout,
 	}, listener, func(*Loop) Handler { return echoHandler{} })
 	require.NoError(t, err)
+	// On a busy machine, a test's clients would expire in the backlog.
+	server.backlog.maxAge = time.Hour
 	for _, edit := range edits {
 		edit(server)
 	}

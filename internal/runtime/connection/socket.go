@@ -15,9 +15,6 @@ import (
 	"kiwara.example/steer/internal/runtime/poller"
 )
 
-// errWouldBlock is a timeout, because that is the only error after which a tls.Conn can be read again.
-var errWouldBlock = os.ErrDeadlineExceeded
-
 // socket is a net.Conn that either never waits, for an event loop, or waits like any other, for a goroutine.
 type socket struct {
 	// file is nil while the socket belongs to an event loop. Otherwise it owns descriptor.
@@ -86,7 +83,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return convertResult(s.file.Read(buffer))
 	}
 	length, err := s.readAvailable(buffer)
-	if s.holdsSlot && errors.Is(err, errWouldBlock) {
+	if s.holdsSlot && errors.Is(err, poller.ErrWouldBlock) {
 		// A slow client must not occupy a slot.
 		<-s.server.handshakeSlots
 		length, err = s.file.Read(buffer)
@@ -97,19 +94,11 @@ func (s *socket) Read(buffer []byte) (int, error) {
 
 func (s *socket) readAvailable(buffer []byte) (int, error) {
 	if s.isDrained {
-		return 0, errWouldBlock
+		return 0, poller.ErrWouldBlock
 	}
-	length, err := poller.ReceiveBytes(s.descriptor, buffer)
+	length, err := poller.ReadAvailable(s.descriptor, buffer)
 	s.isDrained = length < len(buffer)
-	switch {
-	case length > 0:
-		return length, nil
-	case err == nil:
-		return 0, io.EOF
-	case errors.Is(err, unix.EAGAIN):
-		return 0, errWouldBlock
-	}
-	return 0, err
+	return length, err
 }
 
 // Write in an event loop fails if data does not fit the kernel's buffer, which holds dozens of replies.

@@ -186,7 +186,7 @@ func (h *Host) startNode() (err error) {
 		Self: topology.NodeID(h.Self.Name), Incarnation: rand.Uint64() | 1, Deployment: h.Deployment, Send: h.Transport.Send,
 		Logger: h.Logger, FileSystem: h.fileSystem, DataDirectory: h.DataDirectory, Observer: h.Observer,
 		Monotonic: monotonic, SystemTime: systemTime, DeploymentID: h.Secrets.GetDeploymentID(), RunInBackground: h.runInBackground,
-		IsAdminToken: h.Secrets.IsAdminToken, AdminAddress: h.Self.AdminAddress,
+		VerifySignature: h.Secrets.VerifySignature, AdminAddress: h.Self.AdminAddress,
 	})
 	if err != nil {
 		return fmt.Errorf("start %s: %w", h.Self.Name, err)

@@ -32,10 +32,9 @@ type Envelope struct {
 // Endpoint is one node's end of all its links.
 type Endpoint struct {
 	// These fields are copied into each header.
-	SettingsVersion     uint64
-	SettingsChangedAtMs int64
-	FreezeRank          int64
-	IsStopping          bool
+	SettingsVersion, HistoryID, Generation uint64
+	FreezeRank                             int64
+	IsStopping                             bool
 	// SystemError and ReportLagMs are copied too. ReportLagMs may be nil, and its target must not change.
 	SystemError clock.Millis
 	ReportLagMs *int64
@@ -99,7 +98,7 @@ func (e *Endpoint) buildHeader(now clock.Millis, p *peer, replyRequested bool) *
 	p.sentAt = now
 	return &message.LinkHeader{
 		Incarnation: e.incarnation, SentAtMs: int64(now), ReplyRequested: replyRequested,
-		SettingsVersion: e.SettingsVersion, SettingsChangedAtMs: e.SettingsChangedAtMs, FreezeRank: e.FreezeRank, IsStopping: e.IsStopping,
+		SettingsVersion: e.SettingsVersion, HistoryId: e.HistoryID, Generation: e.Generation, FreezeRank: e.FreezeRank, IsStopping: e.IsStopping,
 		EchoIncarnation: p.lastHeader.GetIncarnation(), EchoSentAtMs: p.lastHeader.GetSentAtMs(),
 		EchoReceivedAtMs: int64(p.headerReceivedAt), SystemErrorMs: int64(e.SystemError), ReportLagMs: e.ReportLagMs,
 	}

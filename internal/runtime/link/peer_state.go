@@ -28,5 +28,13 @@ func (e *Endpoint) ListPeers(filter func(topology.NodeID) bool) (states []PeerSt
 	return states
 }
 
+// FindRecentHeader returns the newest header of id, or nil unless that peer is reachable.
+func (e *Endpoint) FindRecentHeader(now clock.Millis, id topology.NodeID) *message.LinkHeader {
+	if p := e.peers[id]; p != nil && p.isReachable(now) {
+		return p.lastHeader
+	}
+	return nil
+}
+
 // DeletePeer forgets the link to id. A later message starts a new handshake.
 func (e *Endpoint) DeletePeer(id topology.NodeID) { delete(e.peers, id) }

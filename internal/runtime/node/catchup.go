@@ -24,35 +24,34 @@ type settingsPoll struct {
 	hasReachedLedger bool
 }
 
-// isSettingsSource reports whether the node takes settings from a peer of role. Edges do not pass a version among
-// themselves while a ledger answers, which limits the spread of one that the ledger is about to supersede.
-func (n *Node) isSettingsSource(role config.Role) bool {
-	if role == config.RoleEdge && (n.hasReachedLedger || n.now-n.startedAt < ledgerTimeout) {
+// isSettingsSource reports whether the node takes settings of historyID and generation from a peer of role. Edges do not pass a version
+// among themselves while a ledger answers, which limits the spread of one that the ledger is about to supersede. The other roles
+// ask a controller, and only to leave a history or a generation.
+func (n *Node) isSettingsSource(role config.Role, historyID, generation uint64) bool {
+	switch {
+	case role == config.RoleLedger:
+		return true
+	case n.role == config.RoleLedger || n.role != config.RoleEdge && role != config.RoleController:
 		return false
+	case n.isOtherHistory(historyID):
+		return n.now-n.startedAt >= ledgerTimeout && n.isOutvotedBy(historyID)
+	case n.role != config.RoleEdge:
+		return n.links.SettingsVersion != 0 && generation > n.links.Generation
+	default:
+		return role != config.RoleEdge || !n.hasReachedLedger && n.now-n.startedAt >= ledgerTimeout
 	}
-	return role == config.RoleLedger || n.role == config.RoleEdge
 }
 
-// compareSettings notes the settings version of sender, and reports whether the core may receive the payload. An edge
-// takes no admission tokens from a pop-agent that may know of an override that the edge lacks.
-func (n *Node) compareSettings(sender *topology.Node, envelope link.Envelope) (isUsable bool) {
+// noteSettings selects sender for the next poll if it has settings that the node should take.
+func (n *Node) noteSettings(sender *topology.Node, envelope link.Envelope) {
+	header := envelope.Header
 	n.hasReachedLedger = n.hasReachedLedger || sender.Role == config.RoleLedger && envelope.Payload != nil
-	if !n.isSettingsSource(sender.Role) {
-		return true
-	}
-	version := envelope.Header.GetSettingsVersion()
-	if version > n.receivedVersion {
+	n.noteWitness(sender.Role, header)
+	// A ledger supersedes another history with a higher version.
+	isCandidate := header.GetSettingsVersion() > n.receivedVersion || n.isForeign(header) && sender.Role != config.RoleLedger
+	if isCandidate && n.isSettingsSource(sender.Role, header.HistoryId, header.Generation) {
 		n.newerPeer = topology.NodeID(sender.Name)
 	}
-	_, isGrant := envelope.Payload.(*message.TokenGrants)
-	return !isGrant || version <= min(n.receivedVersion, n.settings.Version) && !n.hasForeignSettings(envelope.Header)
-}
-
-// hasForeignSettings reports whether the node's settings were made before those in header, although their version is no
-// lower. They are then of another history, which the ledger will supersede.
-func (n *Node) hasForeignSettings(header *message.LinkHeader) bool {
-	version := header.GetSettingsVersion()
-	return version != 0 && version <= n.settings.Version && header.GetSettingsChangedAtMs() > n.settings.GetMessage().GetChangedAtMs()
 }
 
 func (n *Node) pollSettings() {
@@ -64,6 +63,10 @@ func (n *Node) pollSettings() {
 		n.Send(target, request)
 	}
 	if n.newerPeer != "" && n.newerPeer != target {
+		if n.isForeign(n.links.FindRecentHeader(n.now, n.newerPeer)) {
+			// The versions of two histories are unrelated.
+			request = &message.SettingsRequest{}
+		}
 		n.Send(n.newerPeer, request)
 	}
 	n.newerPeer = ""
@@ -71,18 +74,25 @@ func (n *Node) pollSettings() {
 
 // answerSettingsRequest lets a ledger answer from its log, once its peers have confirmed that log and it has caught up.
 func (n *Node) answerSettingsRequest(from topology.NodeID, request *message.SettingsRequest) {
-	if n.getConfirmedVersion() <= request.Version {
-		return
-	}
-	if n.ledger == nil || request.IsRecovery {
+	switch {
+	case n.setAside != nil && request.UnconfirmedDigest == n.setAside.GetDigest():
+		n.Send(from, n.setAside.GetMessage())
+	case n.getConfirmedVersion() <= request.Version:
+	case n.ledger == nil || request.IsRecovery:
 		n.Send(from, n.settings.GetMessage())
-	} else if !n.isRecovering() && n.ledger.GetHistory().GetCurrentMessage().GetVersion() >= n.settings.Version {
+	case !n.isRecovering() && n.ledger.GetHistory().GetCurrentMessage().GetVersion() >= n.settings.Version:
 		n.ledger.Receive(n.now, from, request)
 	}
 }
 
 func (n *Node) receiveSettings(senderRole config.Role, received *message.Settings) {
-	if !n.isSettingsSource(senderRole) {
+	historyID := received.GetRevision().GetHistoryId()
+	if !n.isSettingsSource(senderRole, historyID, received.GetGeneration().GetNumber()) {
+		return
+	}
+	if senderRole != config.RoleLedger && n.isOtherHistory(historyID) {
+		n.receivedVersion = 0
+		n.replaceSettings(received)
 		return
 	}
 	// A peer sends only confirmed settings, but may lag.
@@ -100,14 +110,14 @@ func (n *Node) installLoggedSettings() {
 }
 
 // reconcileSettings gives the ledger's leader and every node the same settings. The leader also sends them to each
-// unreachable node, which may know only the ledgers' former addresses. After a restore the followers do so too, because
-// that node may not know the leader's name.
+// unreachable node, which may know only the ledgers' former addresses. After a restore the other replicas do so too, because
+// that node may not know the leader's name, and a recovery may be waiting for it.
 func (n *Node) reconcileSettings() {
 	if n.ledger == nil {
 		return
 	}
 	n.ledger.ReconcileSettings(n.now, n.statuses)
-	isSender := n.status.GetLedger().GetLeading() || n.ledger.GetHalt().GetSettings() != nil && !n.isRecovering()
+	isSender := n.status.GetLedger().GetLeading() || n.ledger.GetHalt().GetSettings() != nil
 	if !isSender || n.ledger.GetHistory().GetCurrent() == nil {
 		return
 	}

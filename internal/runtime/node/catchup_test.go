@@ -1,7 +1,7 @@
 package node_test
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -108,7 +108,8 @@ func TestEdgeTakesNoTokensBeforeTheSettingsThatTheirAgentHas(t *testing.T) {
 	}
 }
 
-// runLossOfLedgersAndEdges checks that edges on empty disks learn an override without a ledger, and returns an error if they admit nobody.
+// runLossOfLedgersAndEdges checks that edges on empty disks learn an override without a ledger, and returns an error if they admit
+// under 500 joiners, of about 900 under a loose cap.
 func runLossOfLedgersAndEdges(t *testing.T, world string) error {
 	tr := startTrial(t, world, engine.Options{})
 	tr.addOverride(newDrain("alpha-*"), clock.Hour)
@@ -124,8 +125,8 @@ func runLossOfLedgersAndEdges(t *testing.T, world string) error {
 			t.Errorf("%s has settings version %d, expected 2", edge, version)
 		}
 	}
-	if joinCount == 0 {
-		return errors.New("no viewer joined")
+	if joinCount < 500 {
+		return fmt.Errorf("%v viewers joined", joinCount)
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ const diskUsageInterval = 10 * clock.Second
 // dataFiles is the part of a Node that keeps the small files of its data directory.
 //
 // A directory that does not name its owner is of format version 1, or has a damaged identity file. It may be foreign, and
-// its settings may have no checksum. Unless their own file names this deployment or its admin token, the node obeys them, but
+// its settings may have no checksum. Unless their own file names this deployment, the node obeys them, but
 // passes nothing on until another node has confirmed or replaced them. It names the directory once its replicas, if it has
 // any, have recovered too.
 type dataFiles struct {
@@ -35,6 +35,8 @@ type dataFiles struct {
 	// isUnconfirmed is set while the settings and unconfirmedFreeze may be foreign.
 	isUnconfirmed     bool
 	unconfirmedFreeze *message.Freeze
+	// setAside, which may be nil, are unconfirmed settings that earlier ones have replaced. The ledger takes them if most nodes have the same.
+	setAside *settings.Settings
 	// lastWrite follows all earlier writes.
 	lastWrite *durable.Task
 
@@ -63,22 +65,25 @@ func (n *Node) openDataDirectory(options Options) error {
 	storedSettings := &message.Settings{}
 	_, freezeErr := n.readFile(datadir.FreezeFile, storedFreeze)
 	hasOwnSettings, settingsErr := n.readFile(datadir.SettingsFile, storedSettings)
-	if err := errors.Join(freezeErr, settingsErr); err != nil {
+	setAside := &message.Settings{}
+	_, setAsideErr := n.readFile(datadir.UnconfirmedSettingsFile, setAside)
+	if err := errors.Join(freezeErr, settingsErr, setAsideErr); err != nil {
 		return err
+	}
+	if setAside.Version != 0 {
+		n.setAside, _ = settings.Decode(setAside) // The node decoded it before it stored it.
 	}
 	if storedFreeze.ChangedAtMs != 0 {
 		n.freeze = storedFreeze
 	}
-	// Format version 1, which has no checksum, names no token either.
-	isOwnDirectory := isIdentified || options.IsAdminToken != nil && options.IsAdminToken(storedSettings.Credential)
-	if !isOwnDirectory && !hasOwnSettings && (n.freeze != nil || storedSettings.Version != 0) {
+	if !isIdentified && !hasOwnSettings && (n.freeze != nil || storedSettings.Version != 0) {
 		n.isUnconfirmed = true
 		n.unconfirmedFreeze = n.freeze
 	}
 	if storedSettings.Version == 0 {
 		return nil
 	}
-	if isOwnDirectory && !hasOwnSettings {
+	if isIdentified && !hasOwnSettings {
 		// An earlier release wrote the file.
 		n.writeFile(datadir.SettingsFile, storedSettings)
 	}
@@ -134,6 +139,12 @@ func (n *Node) GetLastWrite() *durable.Task { return n.lastWrite }
 func (n *Node) confirmSettings(current *message.Settings) {
 	if !n.isUnconfirmed || current == nil {
 		return
+	}
+	if decoded, err := settings.Decode(current); err == nil && decoded.LacksRevision(n.settings.GetRevision()) {
+		n.setAside = n.settings
+		n.writeFile(datadir.UnconfirmedSettingsFile, n.setAside.GetMessage())
+		n.logger.Warn("later settings of a directory that names no deployment are set aside, until a majority of the nodes has the same",
+			"version", n.setAside.Version, "author", n.setAside.GetMessage().Author, "changes", n.setAside.GetMessage().Changes)
 	}
 	n.isUnconfirmed = false
 	if !proto.Equal(current, n.settings.GetMessage()) && n.freeze == n.unconfirmedFreeze {

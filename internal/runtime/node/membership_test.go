@@ -511,8 +511,25 @@ func TestOutdatedLedgerLearnsOfAddedLedgersFromAnyOneNode(t *testing.T) {
 func TestOutdatedLedgerWaitsForAddedLedgersThoughNoOtherNodeRuns(t *testing.T) {
 	t.Parallel()
 	o := startOperatorTrial(t, 3)
-	_, violation := o.restartOutdatedLedgers(false, o.listNonLedgers()...)
-	require.ExpectedFailure(t, "outdated-file-hides-added-ledgers", violation)
+	start, err := o.restartOutdatedLedgers(false, o.listNonLedgers()...)
+	require.NoError(t, err)
+	start()
+	o.requireRecovery()
+}
+
+// A majority of the controllers misses the addition, so it would let the original ledgers recover alone.
+func TestLedgerAddsNoVoterBeforeAMajorityOfTheControllersHasIt(t *testing.T) {
+	t.Parallel()
+	o := startOperatorTrial(t, 3)
+	start := cluster.InjectEach(o.Cluster.ListProcesses(config.RoleController)[:2], o.stopNode)
+	o.beginReplacement("ledger-3", newNodeName)
+	o.startNode(newNodeName)
+	o.runFor(15 * clock.Second)
+	if status := o.Cluster.FindLeader(config.RoleLedger, 0).GetHost().ListStatus()[0]; slices.Contains(status.Voters, newNodeName) {
+		t.Fatalf("the ledger has the voters %v", status.Voters)
+	}
+	start()
+	o.requireRecovery()
 }
 
 // No other role answers the removed ledgers, and they probe ledger-1 before it knows of their removal.
@@ -546,7 +563,7 @@ func TestRemovedLedgersDoNotContinueALogWithoutACurrentVoter(t *testing.T) {
 	o.replaceLedgers(original)
 	rollBack()
 	o.runFor(10 * clock.Second)
-	require.ExpectedFailure(t, "removed-ledgers-continue-old-log", checkRecovering(original))
+	require.NoError(t, checkRecovering(original))
 }
 
 func (o *operatorTrial) replaceLedgers(ledgers []*cluster.Process) (successors []*cluster.Process) {
@@ -568,7 +585,7 @@ func checkRecovering(outdated []*cluster.Process) error {
 	return nil
 }
 
-func TestRestartedLedgersWaitOnlyBrieflyForOtherRoles(t *testing.T) {
+func TestRestartedLedgersWaitOnlyForAMajorityOfTheControllers(t *testing.T) {
 	t.Parallel()
 	o := startOperatorTrial(t, 3)
 	requireLeaderAfterRestart := func(timeout clock.Millis) {
@@ -583,7 +600,18 @@ func TestRestartedLedgersWaitOnlyBrieflyForOtherRoles(t *testing.T) {
 		t.Logf("the ledger has a leader after %d ms", o.Cluster.Now()-startedAt)
 	}
 	requireLeaderAfterRestart(1500)
-	cluster.InjectEach(o.listNonLedgers(), o.stopNode)
+	witnesses := o.Cluster.ListProcesses(config.RoleController)[:2]
+	start := cluster.InjectEach(slices.DeleteFunc(o.listNonLedgers(), func(p *cluster.Process) bool { return slices.Contains(witnesses, p) }), o.stopNode)
+	requireLeaderAfterRestart(3500)
+	// Controllers without settings count once all of them answer.
+	cluster.InjectEach(o.Cluster.ListProcesses(config.RoleLedger), (*cluster.Process).Kill)()
+	cluster.InjectEach(witnesses, func(p *cluster.Process) func() { return p.KillWithDisk(disk.New()) })()
+	o.runFor(10 * clock.Second)
+	if reason := o.Cluster.FindProcess("ledger-1").GetNode().GetStatus().UnreadyReason; !strings.Contains(reason, "waits for [controller-3]") {
+		t.Fatalf("ledger-1 is unready because %q, expected it to wait for controller-3", reason)
+	}
+	o.Cluster.FindProcess("controller-3").KillWithDisk(disk.New())()
+	start()
 	requireLeaderAfterRestart(3500)
 }
 

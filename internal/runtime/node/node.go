@@ -1,5 +1,3 @@
-// Package node assembles a node from its steady clock, its links, its settings and its role's core. The networked
-// runtime and the simulator both drive a Node.
 package node
 
 import (
@@ -44,8 +42,8 @@ type Options struct {
 	DataDirectory string
 	// DeploymentID is the same on all nodes of a deployment, and differs between deployments.
 	DeploymentID string
-	// IsAdminToken, which may be nil, reports whether a Settings.Credential names an admin token of this deployment.
-	IsAdminToken func(name string) bool
+	// VerifySignature reports whether the deployment's certificate authority has signed data.
+	VerifySignature func(data, signature []byte) bool
 	// RunInBackground, which may be nil, performs the node's syncs.
 	RunInBackground durable.Runner
 	// Observer, which may be nil, records what an edge applies.
@@ -68,6 +66,7 @@ type Node struct {
 	polledAt clock.Millis
 	settingsPoll
 	peerSet
+	generationState
 	clockVote clockVote
 	// resignedAt is when a controller or ledger began to hand over, or 0.
 	resignedAt clock.Millis
@@ -105,6 +104,7 @@ func Start(options Options) (*Node, error) {
 	if n.self.IsMember() {
 		n.adminAddress = options.AdminAddress
 	}
+	n.verifySignature = options.VerifySignature
 	n.loadErrors = map[string]string{}
 	n.statuses = map[topology.NodeID]*message.NodeStatus{}
 	// The stored settings may lack the node, which then has no work until newer ones list it again.
@@ -149,11 +149,11 @@ func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 	if sender == nil {
 		return
 	}
-	isUsable := n.compareSettings(sender, envelope)
+	n.noteSettings(sender, envelope)
 	// Settings hold no time that depends on the sender's clock, and may have the addresses that the handshake needs.
 	_, isSettings := envelope.Payload.(*message.Settings)
 	isAccepted := n.links.Accept(n.now, from, envelope) || isSettings
-	if !isAccepted || !isUsable || !message.IsAuthorized(envelope.Payload, sender.Role, n.role) {
+	if !isAccepted || !message.IsAuthorized(envelope.Payload, sender.Role, n.role) || n.isFenced(sender.Role, envelope) {
 		return
 	}
 	switch payload := envelope.Payload.(type) {
@@ -190,6 +190,7 @@ func (n *Node) Tick() {
 		n.polledAt = n.now
 		n.pollSettings()
 		n.requestLedgerVersions()
+		n.requestWitnesses()
 		n.updateCoreClockStatus()
 		n.publishReportLag()
 		n.deleteSilentMembers()

@@ -37,10 +37,12 @@ type operatorState struct {
 }
 
 func (n *Node) setSettings(current *settings.Settings) {
+	if n.settings.Version != 0 && current.GetGeneration() != n.settings.GetGeneration() {
+		n.generationChangedAt = n.now
+	}
 	n.settings = current
 	n.updatePeers()
-	n.links.SettingsVersion = n.getConfirmedVersion()
-	n.links.SettingsChangedAtMs = n.settings.GetMessage().GetChangedAtMs()
+	n.links.SettingsVersion, n.links.HistoryID, n.links.Generation = n.getConfirmedVersion(), current.GetRevision().HistoryId, current.GetGeneration()
 	n.receivedVersion = max(n.receivedVersion, current.Version)
 }
 
@@ -104,6 +106,10 @@ func (n *Node) publishStatus() {
 		n.status.SettingsDigest = n.settings.GetDigest()
 		n.status.SettingsRevision = n.settings.GetRevision()
 	}
+	if n.setAside != nil && n.settings.LacksRevision(n.setAside.GetRevision()) {
+		n.status.UnconfirmedDigest, n.status.UnconfirmedRevision = n.setAside.GetDigest(), n.setAside.GetRevision()
+	}
+	n.fillGenerationStatus(n.status)
 	n.fillStatus(n.now, n.status)
 	if n.replicas != nil {
 		n.status.LedGroups = n.replicas.ListLedGroups()
@@ -164,6 +170,7 @@ func (n *Node) GetStatusSnapshot() *status.Snapshot {
 	expanded := *n.settings
 	expanded.Topology = n.ExpandPools(n.settings.Topology)
 	snapshot := &status.Snapshot{Now: n.now, Self: n.self, Settings: &expanded, Statuses: maps.Clone(n.statuses)}
+	snapshot.MayBeSuperseded = n.ledger.RequireOtherRoles(n.now) != nil
 	for _, spend := range n.ledger.ListSpend() {
 		if topology.BudgetWindow(spend.Window) == n.settings.Topology.Windows.WindowAt(n.now) {
 			snapshot.Spend = proto.CloneOf(spend)

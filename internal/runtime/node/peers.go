@@ -12,19 +12,20 @@ import (
 	"kiwara.example/steer/internal/storage/vfs"
 )
 
-// peerSet is whom a node talks to. Besides the nodes of its settings, there are two kinds of outsiders:
+// peerSet is whom a node talks to. Besides the nodes of its settings, there are three kinds of outsiders:
 //
 //   - A departing controller or ledger replicates with the nodes of its role, and asks the ledgers for the settings.
 //   - The ledgers of the deployment file may send settings from ledgerTimeout after the start, until a majority of the
 //     stored settings' ledgers has shown the same version. All of those may have been replaced while the node was down.
 //     A recovering ledger also waits for them, and copies their log, since they may have become voters meanwhile.
 //     A ledger that the settings know as removed is no outsider, unless a settingsQuery finds it in later ones.
+//   - A ledger of any name may send the settings of a later generation that the certificate authority has signed.
 type peerSet struct {
 	peers *topology.Topology
 	// fileLedgers is nil once the settings are known to be current. They are outsiders while isDiscovering is set.
 	fileLedgers   []config.Node
 	isDiscovering bool
-	// ledgerVersions holds the settings version in each ledger's last header.
+	// ledgerVersions holds the settings version in each ledger's last header, or 0 if that names another history.
 	ledgerVersions map[topology.NodeID]uint64
 	// query is set on a ledger while fileLedgers is.
 	query *settingsQuery
@@ -60,8 +61,10 @@ func (n *Node) initializePeers(file *config.Deployment) {
 	}
 	n.ledgerVersions = map[topology.NodeID]uint64{}
 	if n.ledger != nil {
-		n.query = &settingsQuery{versions: map[topology.NodeID]uint64{}}
-		n.replicas.SetQueriedNodes(n.listPendingNodes())
+		n.query = &settingsQuery{}
+		n.replicas.SetWitnessCheck(n.listAwaitedByLedger)
+	} else if n.replicas != nil {
+		n.replicas.SetWitnessCheck(n.listAwaitedByController)
 	}
 	n.updatePeers()
 }
@@ -94,14 +97,7 @@ func (n *Node) updatePeers() {
 		}
 	}
 	n.replicas.SetRoleNodes(roleNodes)
-	n.replicas.SetRemovedNodes(n.selectRemovedLedgers(roleNodes))
-	switch {
-	case n.role != config.RoleController:
-	case n.fileLedgers != nil:
-		// Stored settings may be as old as the logs beside them, and lack a placement.
-		n.replicas.SetAwaitedLedgers(n.settings.Topology.ListNodes(config.RoleLedger))
-	default:
-		n.replicas.SetAwaitedLedgers(nil)
+	if n.role == config.RoleController && n.fileLedgers == nil {
 		n.replicas.SetPossibleVoters(n.settings.ListPossibleVoters())
 		n.replicas.SetStableGroups(n.settings.ListStableShards())
 	}
@@ -117,11 +113,7 @@ func (n *Node) updateDiscovery() {
 		return id == n.self || n.ledgerVersions[id] == n.settings.Version
 	})
 	if n.settings.Version != 0 && 2*agreeingCount > len(ledgers) && (n.ledger == nil || !n.isRecovering()) {
-		n.fileLedgers = nil
-		if n.query != nil {
-			n.query = nil
-			n.replicas.SetQueriedNodes(nil)
-		}
+		n.fileLedgers, n.query = nil, nil
 	}
 	if isDiscovering := n.fileLedgers != nil && n.now-n.startedAt >= ledgerTimeout; isDiscovering != n.isDiscovering || n.fileLedgers == nil {
 		n.isDiscovering = isDiscovering
@@ -150,17 +142,21 @@ func (n *Node) authorizeSender(from topology.NodeID, envelope link.Envelope) *to
 	if sender := n.settings.Topology.FindNode(from); sender != nil {
 		if n.fileLedgers != nil && sender.Role == config.RoleLedger {
 			n.ledgerVersions[from] = envelope.Header.GetSettingsVersion()
-		} else if n.query != nil {
-			n.query.versions[from] = envelope.Header.GetSettingsVersion()
+			if n.isForeign(envelope.Header) {
+				n.ledgerVersions[from] = 0
+			}
 		}
 		return sender
 	}
 	isAuthorized := false
 	isFileLedger := n.isDiscovering && slices.ContainsFunc(n.listPossibleLedgers(), func(node config.Node) bool { return node.Name == string(from) })
-	switch envelope.Payload.(type) {
+	switch payload := envelope.Payload.(type) {
 	case nil, *message.ReplicaBatch, *message.SettingsRequest:
 		isAuthorized = n.settings.FindReplicaNode(from) != nil || isFileLedger && n.ledger != nil
 	case *message.Settings:
+		if n.settings.IsSupersededBy(payload, string(from), n.verifySignature) {
+			return &topology.Node{Node: config.Node{Name: string(from), Role: config.RoleLedger}}
+		}
 		isAuthorized = isFileLedger
 	}
 	if !isAuthorized {

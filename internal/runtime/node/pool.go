@@ -35,6 +35,8 @@ type poolState struct {
 	isAwaitingOrders bool
 	// healthiest is used on a relay, and is keyed by the pool.
 	healthiest map[topology.NodeID]memberHealth
+	// memberDeletedAt is when the node last forgot a member.
+	memberDeletedAt clock.Millis
 }
 
 type memberHealth struct {
@@ -54,14 +56,15 @@ func (n *Node) checkOrders() {
 		return
 	}
 	peers := n.links.ListPeers(func(id topology.NodeID) bool { return !n.buildRoleFilter(config.RoleAggregator)(id) })
-	witnesses := slices.DeleteFunc(slices.Clone(peers), func(peer link.PeerState) bool {
+	answers := slices.DeleteFunc(slices.Clone(peers), func(peer link.PeerState) bool {
 		return peer.Header.GetSettingsVersion() == 0 || n.now-peer.ReceivedAt > nodestatus.MaxAge
 	})
+	witnesses := slices.DeleteFunc(slices.Clone(answers), func(peer link.PeerState) bool { return n.isForeign(peer.Header) })
 	hasLaterOrders := func(peer link.PeerState) bool {
 		return peer.Header.SettingsVersion > n.settings.Version || peer.Header.FreezeRank > status.RankFreeze(n.freeze)
 	}
-	hasAllAnswers := len(witnesses) == len(peers) || n.now-n.startedAt >= ledgerTimeout
-	n.isAwaitingOrders = len(witnesses) == 0 || !hasAllAnswers || slices.ContainsFunc(witnesses, hasLaterOrders)
+	hasAllAnswers := len(answers) == len(peers) || n.now-n.startedAt >= ledgerTimeout
+	n.isAwaitingOrders = 2*len(witnesses) <= len(answers) || !hasAllAnswers || slices.ContainsFunc(witnesses, hasLaterOrders)
 }
 
 func rankHealth(health *message.EdgeHealth) int {
@@ -94,6 +97,7 @@ func (n *Node) deleteSilentMembers() {
 		if silence := n.now - member.ReceivedAt; silence > memberTimeout || member.Header.GetIsStopping() && silence > stoppedMemberTimeout {
 			n.links.DeletePeer(member.ID)
 			delete(n.statuses, member.ID)
+			n.memberDeletedAt = n.now
 		}
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
@@ -48,15 +46,7 @@ func (tr *trial) requireOnlyDrain() {
 func TestSettingsOfAnotherBootstrapAreSupersededOnEveryNode(t *testing.T) {
 	t.Parallel()
 	tr, _ := startStorageTrial(t, "2m")
-	foreign := proto.CloneOf(tr.getLedger().GetHistory().GetCurrentMessage())
-	foreign.Version++
-	foreign.Revision = &message.Revision{HistoryId: 77, Rank: foreign.Revision.Rank + 1}
-	foreign.Overrides = []*message.Override{newLimit(730)}
-	foreign.Overrides[0].ExpiresAtMs = foreign.ChangedAtMs + int64(clock.Hour)
-	for _, p := range tr.Cluster.ListProcesses(config.RoleEdge, config.RolePopAgent) {
-		require.NoError(t, durable.WriteMessage(p.GetDisk(), cluster.DataDirectory+"/settings.pb", foreign))
-		p.Kill()()
-	}
+	tr.storeTrialSettings(tr.Cluster.ListProcesses(config.RoleEdge, config.RolePopAgent))
 	tr.runFor(5 * clock.Second)
 	tr.requireOnlyDrain()
 }

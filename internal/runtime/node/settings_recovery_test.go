@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
@@ -17,6 +19,7 @@ import (
 	"kiwara.example/steer/internal/lab/sim/disk"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/node"
 	"kiwara.example/steer/internal/storage/durable"
@@ -269,12 +272,19 @@ func TestSettingsSurviveAChangeBeforeTheLedgerFindsItsRollback(t *testing.T) {
 	t.Parallel()
 	tr, _ := startStorageTrial(t, "2m")
 	rollBack := copyDisks(tr.Cluster.ListProcesses(config.RoleLedger))
+	// The ledger recovers because its witnesses have missed the limit, and report no slice.
+	isHidden := true
+	tr.Cluster.AddInterceptor(func(m *cluster.Message) {
+		_, isSettings := m.Payload.(*message.Settings)
+		_, isRequest := m.Payload.(*message.SliceRequest)
+		m.IsLost = m.IsLost || isHidden && (isRequest || isSettings && m.To.Role == config.RoleController)
+	})
 	tr.addOverride(newLimit(1100), clock.Hour)
-	others := slices.DeleteFunc(tr.Cluster.ListProcesses(), func(p *cluster.Process) bool { return p.Role == config.RoleLedger })
-	resumeOthers := cluster.InjectEach(others, (*cluster.Process).Pause)
+	resumeOthers := cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleEdge, config.RoleAggregator, config.RolePopAgent), (*cluster.Process).Pause)
 	rollBack()
 	tr.runFor(6 * clock.Second)
 	tr.addOverride(newDrain("alpha-*"), clock.Hour)
+	isHidden = false
 	resumeOthers()
 	tr.runFor(10 * clock.Second)
 	tr.requireResumeWithOverrides(2)
@@ -285,13 +295,28 @@ func TestSettingsOfNodesWithDamagedIdentitiesSurviveARestore(t *testing.T) {
 	require.NoError(t, restoreWithDamagedIdentities(t, func(*cluster.Process) {}))
 }
 
-// The settings file of a8c4d8d does not name the deployment, and these settings name no admin token.
+// The settings file of a8c4d8d does not name the deployment.
 func TestEarlierSettingsFilesOfNodesWithDamagedIdentitiesSurviveARestore(t *testing.T) {
 	t.Parallel()
-	violation := restoreWithDamagedIdentities(t, func(p *cluster.Process) {
+	require.NoError(t, restoreWithDamagedIdentities(t, func(p *cluster.Process) {
 		require.NoError(t, durable.WriteMessage(p.GetDisk(), cluster.DataDirectory+"/settings.pb", p.GetNode().Settings().GetMessage()))
-	})
-	require.ExpectedFailure(t, "upgrade-without-identity", violation)
+	}))
+}
+
+func TestUnidentifiedSettingsOfAMinorityAreSetAside(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, generationWorld, engine.Options{})
+	p := tr.Cluster.FindProcess("edge-1")
+	later := proto.CloneOf(p.GetNode().Settings().GetMessage())
+	later.Revision.Rank++
+	require.NoError(t, errors.Join(durable.WriteMessage(p.GetDisk(), cluster.DataDirectory+"/settings.pb", later), p.GetDisk().Remove(cluster.DataDirectory+"/identity.pb")))
+	p.Kill()()
+	tr.runFor(5 * clock.Second)
+	setAside := &message.Settings{}
+	require.NoError(t, durable.ReadMessage(p.GetDisk(), cluster.DataDirectory+"/unconfirmed-settings.pb", setAside))
+	if current := tr.getLedger().GetHistory().GetCurrent(); current.Version != 1 || p.GetNode().Settings().GetDigest() != current.GetDigest() || !proto.Equal(setAside, later) {
+		t.Errorf("the ledger has version %d, and %s has set aside %v; expected version 1 on both", current.Version, p, setAside.Revision)
+	}
 }
 
 // restoreWithDamagedIdentities returns an error if a restore loses a limit that every node has stored. editDisk precedes each node's restart.
@@ -343,10 +368,10 @@ func TestRestoreResumesThoughItsLeaderHasARemovedName(t *testing.T) {
 	require.NoError(t, restoreUnderRemovedNames(t, 2))
 }
 
-// The nodes cannot tell these ledgers from the one of TestOutdatedFileDoesNotReadmitARemovedLedger. This is steer restore while no edge answers it.
+// Only the authority's signature tells these ledgers from the one of TestOutdatedFileDoesNotReadmitARemovedLedger.
 func TestRestoreResumesThoughAllItsLedgersHaveRemovedNames(t *testing.T) {
 	t.Parallel()
-	require.ExpectedFailure(t, "restore-under-removed-names", restoreUnderRemovedNames(t, 3))
+	require.NoError(t, restoreUnderRemovedNames(t, 3))
 }
 
 func TestLeaderThatReachesOnlyItsFollowersAcceptsChanges(t *testing.T) {

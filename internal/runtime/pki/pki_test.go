@@ -281,3 +281,25 @@ func TestNamedHTTPClientVerifiesItsNameInPlaceOfTheHost(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATrustedAuthoritySigns(t *testing.T) {
+	directory, data := createDirectory(t), []byte("generation")
+	store := openStore(t, directory, edgeNode)
+	sign := func(directory string) []byte {
+		signer, err := LoadSigner(directory)
+		require.NoError(t, err)
+		signature, err := signer(data)
+		require.NoError(t, err)
+		return signature
+	}
+	withNodeKey := t.TempDir()
+	require.NoError(t, os.Link(buildNodePath(directory, ledgerNode.Name), filepath.Join(withNodeKey, authorityFile)))
+	for name, signature := range map[string][]byte{"another deployment": sign(createDirectory(t)), "a node": sign(withNodeKey), "nobody": nil} {
+		if store.VerifySignature(data, signature) {
+			t.Errorf("the signature of %s is accepted", name)
+		}
+	}
+	if signature := sign(directory); !store.VerifySignature(data, signature) || store.VerifySignature([]byte("other"), signature) {
+		t.Error("expected the authority's signature to be valid for its data only")
+	}
+}

@@ -147,19 +147,10 @@ func (s *Store) IdentifyToken(request *http.Request) string {
 	digest := hashBearerToken(request)
 	for _, credential := range Credentials {
 		if s.current.Load().isAccepted(digest, credential) {
-			return formatTokenName(credential, digest)
+			return fmt.Sprintf("%s:%x", credential, digest[:4])
 		}
 	}
 	return ""
-}
-
-func formatTokenName(credential Credential, digest value) string {
-	return fmt.Sprintf("%s:%x", credential, digest[:4])
-}
-
-// IsAdminToken reports whether name, which IdentifyToken has returned, is that of an accepted Admin token.
-func (s *Store) IsAdminToken(name string) bool {
-	return slices.ContainsFunc(s.current.Load().accepted[Admin], func(digest value) bool { return formatTokenName(Admin, digest) == name })
 }
 
 // hashBearerToken returns the digest of the request's bearer token, or of the empty string if it has none. The timing

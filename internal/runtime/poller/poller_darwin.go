@@ -28,8 +28,8 @@ func ListReady(poller int, events []Event) int {
 // GetDescriptor returns the descriptor that event reports.
 func GetDescriptor(event *Event) int { return int(event.Ident) }
 
-// ReceiveBytes reads from a non-blocking socket.
-func ReceiveBytes(descriptor int, buffer []byte) (int, error) { return unix.Read(descriptor, buffer) }
+// receiveBytes reads from a non-blocking socket.
+func receiveBytes(descriptor int, buffer []byte) (int, error) { return unix.Read(descriptor, buffer) }
 
 // SendBytes writes to a non-blocking socket.
 func SendBytes(descriptor int, data []byte) (int, error) { return unix.Write(descriptor, data) }

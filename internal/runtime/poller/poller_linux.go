@@ -29,8 +29,8 @@ func ListReady(poller int, events []Event) int {
 // GetDescriptor returns the descriptor that event reports.
 func GetDescriptor(event *Event) int { return int(event.Fd) }
 
-// ReceiveBytes reads from a non-blocking socket.
-func ReceiveBytes(descriptor int, buffer []byte) (int, error) {
+// receiveBytes reads from a non-blocking socket.
+func receiveBytes(descriptor int, buffer []byte) (int, error) {
 	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer, 0)
 }
 

@@ -81,7 +81,7 @@ func TestOnlyAPoolsCertificateNamesAnInstance(t *testing.T) {
 		require.NoError(t, err)
 		c := &caller{instance: test.instance}
 		c.state.PeerCertificates = append(c.state.PeerCertificates, certificate.Leaf)
-		if _, err := aggregator.authorize(c); status.Code(err) != test.expected {
+		if _, err := aggregator.authorize(c, frame{}); status.Code(err) != test.expected {
 			t.Errorf("%+v: error %v", test, err)
 		}
 	}

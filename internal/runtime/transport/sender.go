@@ -36,18 +36,18 @@ type sender struct {
 	*queue
 	transport *Transport
 	peer      config.Node
-	isEvents  bool
+	key       senderKey
 	dialer    dialer
 	cancel    context.CancelFunc
 	// failedAt is the time of the last failure. Failures that continue until warnAt are logged.
 	failedAt, warnAt time.Time
 }
 
-func startSender(t *Transport, peer config.Node, isEvents bool) *sender {
+func startSender(t *Transport, peer config.Node, key senderKey) *sender {
 	ctx, cancel := context.WithCancel(t.ctx)
-	s := &sender{queue: newQueue(controlLimits, &t.Counters), transport: t, peer: peer, isEvents: isEvents, cancel: cancel}
+	s := &sender{queue: newQueue(controlLimits, &t.Counters), transport: t, peer: peer, key: key, cancel: cancel}
 	s.dialer.lookUpHost = net.DefaultResolver.LookupHost
-	if isEvents {
+	if key.isEvents {
 		s.limits = eventLimits
 	}
 	t.running.Go(func() {
@@ -93,7 +93,10 @@ func (s *sender) runStream(ctx context.Context, connection *grpc.ClientConn, tls
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if t.instance != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, instanceKey, t.instance, repliesKey, strconv.FormatBool(!s.isEvents))
+		ctx = metadata.AppendToOutgoingContext(ctx, instanceKey, t.instance, repliesKey, strconv.FormatBool(!s.key.isEvents))
+	}
+	if s.key.isAnnouncement {
+		ctx = metadata.AppendToOutgoingContext(ctx, announcementKey, "true")
 	}
 	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, streamPath)
 	if err != nil {
@@ -101,7 +104,7 @@ func (s *sender) runStream(ctx context.Context, connection *grpc.ClientConn, tls
 	}
 	// Only a pool's member receives envelopes here. Any other sender receives the stream's status.
 	reading := startReading(ctx, func() error {
-		return t.readFrames(ctx, stream.RecvMsg, func() (topology.NodeID, error) { return topology.NodeID(s.peer.Name), nil })
+		return t.readFrames(ctx, stream.RecvMsg, func(frame) (topology.NodeID, error) { return topology.NodeID(s.peer.Name), nil })
 	})
 	err = s.writeFrames(reading, stream.SendMsg, func() bool { return t.secrets.GetTLSVersion() == tlsVersion })
 	if err != nil && !errors.Is(err, io.EOF) {

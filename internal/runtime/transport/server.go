@@ -19,18 +19,21 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/runtime/link"
 	"kiwara.example/steer/internal/runtime/pki"
 )
 
 // The only RPC is a stream of frames. Replies travel on the peer's own stream, except to a pool's member, which accepts no connection.
 const (
 	serviceName = "steer.Transport"
-	// streamName changes in each release that must not run together with the previous one. It was Deliver until a8c4d8d, and DeliverV2 in c799ea53.
-	streamName = "DeliverV3"
+	// streamName changes in each release that must not run together with the previous one. It was Deliver until a8c4d8d, DeliverV2 in c799ea53, and DeliverV3 in 5a9f0395.
+	streamName = "DeliverV4"
 	streamPath = "/" + serviceName + "/" + streamName
 	// A member sends these metadata keys: its name within the pool, and whether the stream is to carry the replies.
 	instanceKey = "steer-instance"
 	repliesKey  = "steer-replies"
+	// announcementKey marks a stream that carries only envelopes for which announcesGeneration holds.
+	announcementKey = "steer-announcement"
 )
 
 // errIncompatibleRelease is logged by the sender, whichever release it runs.
@@ -70,12 +73,13 @@ func (t *Transport) receiveFrames(stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	remote, _ := peer.FromContext(ctx)
 	caller := caller{state: remote.AuthInfo.(credentials.TLSInfo).State, instance: strings.Join(metadata.ValueFromIncomingContext(ctx, instanceKey), ",")}
-	from, err := t.authorize(&caller)
+	caller.isAnnouncement = len(metadata.ValueFromIncomingContext(ctx, announcementKey)) > 0
+	from, err := t.authorize(&caller, frame{})
 	if err != nil {
 		return err
 	}
 	read := func() error {
-		return t.readFrames(ctx, stream.RecvMsg, func() (topology.NodeID, error) { return t.authorize(&caller) })
+		return t.readFrames(ctx, stream.RecvMsg, func(received frame) (topology.NodeID, error) { return t.authorize(&caller, received) })
 	}
 	if from.IsMember() && slices.Contains(metadata.ValueFromIncomingContext(ctx, repliesKey), "true") {
 		replies := t.openReplyQueue(from)
@@ -98,13 +102,13 @@ func startReading(ctx context.Context, read func() error) context.Context {
 }
 
 // readFrames moves the frames of receive to the inboxes, and returns io.EOF at their end. identify names the sender of each.
-func (t *Transport) readFrames(ctx context.Context, receive func(frame any) error, identify func() (topology.NodeID, error)) error {
+func (t *Transport) readFrames(ctx context.Context, receive func(frame any) error, identify func(frame) (topology.NodeID, error)) error {
 	for {
 		var received frame
 		if err := receive(&received); err != nil {
 			return err
 		}
-		from, err := identify()
+		from, err := identify(received)
 		if err != nil {
 			return err
 		}
@@ -144,14 +148,15 @@ func (t *Transport) closeReplyQueue(member topology.NodeID, replies *queue) {
 type caller struct {
 	state tls.ConnectionState
 	// instance is the caller's name within its pool, or "".
-	instance   string
-	identity   pki.Identity
-	name       string
-	tlsVersion uint64
+	instance       string
+	identity       pki.Identity
+	name           string
+	tlsVersion     uint64
+	isAnnouncement bool
 }
 
 // authorize returns the caller's name. It runs for each frame, so that retiring an authority or removing a node also ends open streams.
-func (t *Transport) authorize(c *caller) (_ topology.NodeID, err error) {
+func (t *Transport) authorize(c *caller, received frame) (_ topology.NodeID, err error) {
 	if version := t.secrets.GetTLSVersion(); c.name == "" || version != c.tlsVersion {
 		c.identity, err = t.secrets.VerifyPeer(c.state)
 		c.name, c.tlsVersion = c.identity.Name, version
@@ -162,7 +167,11 @@ func (t *Transport) authorize(c *caller) (_ topology.NodeID, err error) {
 			return "", status.Error(codes.Unauthenticated, err.Error())
 		}
 	}
+	isNoAnnouncement := func(envelope link.Envelope) bool { return !announcesGeneration(envelope) }
 	node := t.topology.Load().FindPeer(topology.NodeID(c.name))
+	if node == nil && c.isAnnouncement && c.identity.Role == config.RoleLedger && c.instance == "" && !slices.ContainsFunc(received.envelopes, isNoAnnouncement) {
+		return topology.NodeID(c.name), nil
+	}
 	if node == nil || node.Role != c.identity.Role || node.IsPool != (c.instance != "") {
 		return "", status.Errorf(codes.PermissionDenied, "the deployment has no %s %q", c.identity.Role, c.name)
 	}

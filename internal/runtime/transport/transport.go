@@ -72,8 +72,8 @@ type Transport struct {
 }
 
 type senderKey struct {
-	peer     topology.NodeID
-	isEvents bool
+	peer                     topology.NodeID
+	isEvents, isAnnouncement bool
 }
 
 // New returns a transport whose peers are the nodes of initial.
@@ -95,7 +95,7 @@ func New(secrets *pki.Store, initial *topology.Topology, logger *slog.Logger) *T
 
 // Send queues envelope for the node named to, or drops it if the topology has no such node, or it is a member that is not connected.
 func (t *Transport) Send(to topology.NodeID, envelope link.Envelope) {
-	key := senderKey{peer: to, isEvents: carriesEvents(envelope)}
+	key := senderKey{peer: to, isEvents: carriesEvents(envelope), isAnnouncement: announcesGeneration(envelope)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if replies := t.replyQueues[to]; replies != nil {
@@ -108,7 +108,7 @@ func (t *Transport) Send(to topology.NodeID, envelope link.Envelope) {
 		if peer == nil || peer.IsPool || t.ctx.Err() != nil {
 			return
 		}
-		queue = startSender(t, peer.Node, key.isEvents)
+		queue = startSender(t, peer.Node, key)
 		t.senders[key] = queue
 	}
 	queue.enqueue(envelope)
@@ -139,6 +139,13 @@ func (t *Transport) Close() {
 func carriesEvents(envelope link.Envelope) bool {
 	_, isEvents := envelope.Payload.(*message.EventBatch)
 	return isEvents
+}
+
+// announcesGeneration reports whether envelope has the settings of a signed restore, for a node that has never answered and so may
+// not know the sender's name. Any ledger of the deployment may send those, on a stream of their own. The node checks the signature.
+func announcesGeneration(envelope link.Envelope) bool {
+	settings, _ := envelope.Payload.(*message.Settings)
+	return len(settings.GetGeneration().GetSignature()) > 0 && envelope.Header.GetEchoIncarnation() == 0
 }
 
 // GetCounters returns the transport's totals.

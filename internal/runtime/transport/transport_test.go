@@ -159,7 +159,7 @@ func TestBlockedEventsDelayNeitherControlMessagesNorOtherPeers(t *testing.T) {
 		}
 		return len(blocked.EventInbox) == eventInboxFrames && edge.Counters.DroppedEnvelopes.Load() > 0
 	})
-	queue := edge.senders[senderKey{"aggregator-1", true}]
+	queue := edge.senders[senderKey{peer: "aggregator-1", isEvents: true}]
 	queue.mutex.Lock()
 	if len(queue.envelopes) > eventLimits.queued {
 		t.Errorf("%d envelopes are queued, above the limit of %d", len(queue.envelopes), eventLimits.queued)
@@ -245,6 +245,27 @@ func TestRPCRefusesCallersWithoutTheRightCertificate(t *testing.T) {
 		if status.Code(err) != test.expected || len(ledger.ControlInbox) > 0 {
 			t.Errorf("%s: error %v and %d deliveries, expected %v and none", name, err, len(ledger.ControlInbox), test.expected)
 		}
+	}
+}
+
+func TestUnlistedLedgerDeliversOnlyAnnouncements(t *testing.T) {
+	f := newFixture(t)
+	edge, ledger := f.startTransport("edge-1"), f.startTransport("ledger-1")
+	deployment := *f.topology.Deployment
+	deployment.Nodes = slices.Clone(deployment.Nodes)
+	deployment.Nodes[slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Name == "ledger-1" })].Name = "successor"
+	edge.SetTopology(topology.New(&deployment))
+	signed := &message.Settings{Generation: &message.Generation{Signature: []byte("signature")}}
+	for _, payload := range []proto.Message{nil, &message.Settings{}, &message.Freeze{}, signed} {
+		ledger.Send("edge-1", link.Envelope{Header: &message.LinkHeader{}, Payload: payload})
+	}
+	if delivery := f.receiveDelivery(edge.ControlInbox); len(delivery.Envelopes) != 1 || !proto.Equal(delivery.Envelopes[0].Payload, signed) {
+		t.Errorf("the edge has received %v, expected only the signed settings", delivery)
+	}
+	probe := frame{envelopes: []link.Envelope{newProbe(1)}}
+	verified := &caller{identity: pki.Identity{Name: "ledger-1", Role: config.RoleLedger}, name: "ledger-1", isAnnouncement: true}
+	if _, err := edge.authorize(verified, probe); status.Code(err) != codes.PermissionDenied {
+		t.Errorf("a probe on the stream of announcements gives the error %v, expected PermissionDenied", err)
 	}
 }
 

@@ -145,12 +145,15 @@ func (p *printer) startLine(entry audit.Entry) {
 	p.appendNumber(`,"time_ms":`, uint64(entry.At))
 }
 
-func (p *printer) printShardRecord(entry audit.Entry, record *message.ShardRecord, issued []*message.Lease) {
+func (p *printer) printShardRecord(entry audit.Entry, record *message.ShardRecord, issued []*message.Lease, groupDecisions []*message.GroupDecision) {
 	if !p.isSelected(entry) {
 		return
 	}
 	if record.HaltReason != "" || record.Resume != nil {
 		p.printRecord(entry, record)
+	}
+	if len(groupDecisions) > 0 {
+		p.printRecord(entry, &message.ShardRecord{Groups: &message.GroupUpdate{Decisions: groupDecisions}})
 	}
 	for _, decision := range issued {
 		cohort := topology.CohortID(decision.Cohort)

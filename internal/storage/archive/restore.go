@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/controller"
 	"kiwara.example/steer/internal/ledger"
@@ -28,7 +29,9 @@ type RestoreOptions struct {
 	BackupPaths []string
 	// AllowsMissingShards starts a shard that no backup covers with a former host's history, or an empty one.
 	AllowsMissingShards bool
-	Now                 clock.Millis
+	// Sign, which may be nil, signs a ledger's generation with the certificate authority's key.
+	Sign func(data []byte) ([]byte, error)
+	Now  clock.Millis
 }
 
 // RestoreResult describes a restored node.
@@ -109,7 +112,10 @@ func buildRestoredSettings(log audit.Log, options RestoreOptions) (*message.Sett
 	if err != nil {
 		return nil, fmt.Errorf("the deployment file does not continue the backup's settings: %w", err)
 	}
-	return restored, nil
+	if options.Sign != nil {
+		restored.Generation.Signature, err = options.Sign(settings.EncodeGeneration(restored))
+	}
+	return restored, err
 }
 
 // requireOwner cannot check the deployment of a backup of format version 1, which names none.

@@ -7,7 +7,7 @@
 //   - The tail file repeats the newest records for readers. Durability never depends on it.
 //   - Only Prune deletes a valid record.
 //
-// docs/storage.md describes the files.
+// Package replica describes the files.
 package audit
 
 import (

@@ -22,6 +22,8 @@ const (
 	// SettingsFile and FreezeFile hold the operator's last orders, so that a restarted node obeys them without a ledger.
 	SettingsFile = "settings.pb"
 	FreezeFile   = "freeze.pb"
+	// UnconfirmedSettingsFile holds settings of unknown origin that the ledger's earlier ones have replaced.
+	UnconfirmedSettingsFile = "unconfirmed-settings.pb"
 	// MetersFile holds a pop-agent's readings from the start of the budget window.
 	MetersFile = "meters.pb"
 	// PeersFile holds the settings versions that a pop-agent's peers have confirmed.

@@ -14,25 +14,15 @@ import (
 // SetRoleNodes lists all nodes that may be members of a group, including those outside the placement.
 func (h *Host) SetRoleNodes(names []topology.NodeID) { h.roleNodes = names }
 
-// SetAwaitedLedgers lists the ledgers until their majority has confirmed the settings, which may otherwise lack any number of voters.
-func (h *Host) SetAwaitedLedgers(names []topology.NodeID) { h.awaitedLedgers = names }
-
-// SetQueriedNodes lists the nodes of other roles that may yet name further voters of a group with entries.
-func (h *Host) SetQueriedNodes(names []topology.NodeID) { h.queriedNodes = names }
-
-// SetRemovedNodes lists the peers that later settings lack. No queried node answers them, so a recovering replica gives them
-// only provisional answers.
-func (h *Host) SetRemovedNodes(names []topology.NodeID) { h.removedNodes = names }
-
-// IsCheckingSuccessors reports whether a recovery, on this host or on a peer, depends on SetQueriedNodes.
-func (h *Host) IsCheckingSuccessors() bool {
-	return slices.ContainsFunc(h.groups, func(g *group) bool {
-		return g.isCheckingSuccessors() || g.recovery != nil && g.recovery.hasDependentPeer
-	})
+// SetWitnessCheck installs listAwaited, which returns the nodes of other roles that have yet to confirm the host's settings. Until
+// they have, those may lack any number of voters, so no group adds a member or counts a recovering voter.
+func (h *Host) SetWitnessCheck(listAwaited func(hasEntries bool) []topology.NodeID) {
+	h.listAwaitedWitnesses = listAwaited
 }
 
-func (g *group) isCheckingSuccessors() bool {
-	return g.recovery != nil && g.log.getLastIndex() > 0 && g.mayHaveSuccessors()
+// IsCheckingSuccessors reports whether a recovery with entries depends on SetWitnessCheck.
+func (h *Host) IsCheckingSuccessors() bool {
+	return slices.ContainsFunc(h.groups, func(g *group) bool { return g.recovery != nil && g.log.getLastIndex() > 0 && g.mayHaveSuccessors() })
 }
 
 // SetPossibleVoters lists, by group, every node of any placement that the group has had. nil means that they are unknown.
@@ -70,20 +60,12 @@ func (g *group) listAwaitedSuccessors() []topology.NodeID {
 	})
 }
 
-// listAwaitedLedgers returns the value of SetAwaitedLedgers if the recovery depends on listPossibleSuccessors.
-func (g *group) listAwaitedLedgers() []topology.NodeID {
+// listAwaitedWitnesses returns the result of SetWitnessCheck if the recovery depends on listPossibleSuccessors.
+func (g *group) listAwaitedWitnesses() []topology.NodeID {
 	if !g.mayHaveSuccessors() {
 		return nil
 	}
-	return g.host.awaitedLedgers
-}
-
-// listQueriedNodes returns the value of SetQueriedNodes if the recovery depends on it.
-func (g *group) listQueriedNodes() []topology.NodeID {
-	if !g.isCheckingSuccessors() {
-		return nil
-	}
-	return g.host.queriedNodes
+	return g.host.listAwaitedWitnesses(g.log.getLastIndex() > 0)
 }
 
 // hasReachedSuccessors reports whether every possible voter has answered. A node that the operator has removed counts like any
@@ -98,6 +80,5 @@ func (g *group) hasReachedSuccessors(voterCount int) bool {
 		awaited = slices.DeleteFunc(awaited, hasLeftEmptyGroup)
 	}
 	isRequired := func(name topology.NodeID) bool { return g.recovery.conflicts[name] == nil && !hasLeftEmptyGroup(name) }
-	isVoterListComplete := len(g.listAwaitedLedgers())+len(g.listQueriedNodes()) == 0
-	return isVoterListComplete && len(awaited) < computeQuorum(voterCount) && !slices.ContainsFunc(awaited, isRequired)
+	return len(g.listAwaitedWitnesses()) == 0 && len(awaited) < computeQuorum(voterCount) && !slices.ContainsFunc(awaited, isRequired)
 }

@@ -39,8 +39,9 @@ type Host struct {
 	outbox          outbox
 
 	// placement has the desired members of every group of the role.
-	placement                                             map[GroupID][]topology.NodeID
-	roleNodes, awaitedLedgers, queriedNodes, removedNodes []topology.NodeID
+	placement            map[GroupID][]topology.NodeID
+	roleNodes            []topology.NodeID
+	listAwaitedWitnesses func(hasEntries bool) []topology.NodeID
 	// possibleVoters is indexed by group. A group without an entry may have any of roleNodes as a voter.
 	possibleVoters [][]topology.NodeID
 	stableGroups   []uint32
@@ -80,7 +81,8 @@ func Open(env role.Environment, groups []Group, newStateMachine func(GroupID) St
 	}
 	h := &Host{env: env, random: rand.New(rand.NewPCG(env.Incarnation, 0x7265706c696361)), newStateMachine: newStateMachine,
 		store: s, placement: map[GroupID][]topology.NodeID{}, peers: map[topology.NodeID]hostPeer{},
-		outbox: outbox{openIndex: map[topology.NodeID]int{}}, lastTickAt: env.StartedAt}
+		outbox: outbox{openIndex: map[topology.NodeID]int{}}, lastTickAt: env.StartedAt,
+		listAwaitedWitnesses: func(bool) []topology.NodeID { return nil }}
 	for _, placed := range groups {
 		h.placement[placed.ID] = placed.Members
 	}

@@ -105,8 +105,8 @@ func (g *group) reconcileMembership() bool {
 	}
 	for _, name := range desired {
 		if !slices.Contains(current.Voters, string(name)) && !slices.Contains(current.Learners, string(name)) {
-			// An unconfirmed placement may name a former host that no recovery waits for.
-			return len(g.host.awaitedLedgers) == 0 &&
+			// An unconfirmed placement may name a host that no recovery waits for.
+			return len(g.host.listAwaitedWitnesses(true)) == 0 &&
 				g.proposeMembership(raftpb.ConfChangeAddLearnerNode, name, current.Voters, insertName(current.Learners, name))
 		}
 	}

@@ -36,8 +36,6 @@ type recovery struct {
 	copied *message.RecoveryAnswer
 	// restoredAt is that of a restored log that the replica has had, even if it has since copied a voter's continuation of it.
 	restoredAt clock.Millis
-	// hasDependentPeer is set once the recovery of a peer may depend on this replica's check for successors.
-	hasDependentPeer bool
 }
 
 func (g *group) describeLog() *message.RecoveryAnswer {
@@ -54,10 +52,6 @@ func (g *group) answerProbe(from topology.NodeID, probe *message.RecoveryProbe) 
 	answer.CommitHash = g.log.computeCommitHash()
 	answer.HasConflict = g.hasConflict(probe.Commit, probe.CommitHash)
 	answer.HasPruned = g.hasPruned(probe.Commit)
-	if r := g.recovery; r != nil && probe.Commit > 0 && max(r.restoredAt, g.log.restoredAt) == 0 {
-		r.hasDependentPeer = true
-		answer.IsProvisional = len(g.host.queriedNodes) > 0 || slices.Contains(g.host.removedNodes, from)
-	}
 	if probe.IncludeEntries {
 		answer.Entries = g.log.encodeEntries(g.log.base.Index + 1)
 	}
@@ -118,7 +112,7 @@ func (g *group) listProbeTargets() []topology.NodeID {
 }
 
 func (g *group) listUnreachablePeers() []topology.NodeID {
-	awaited := slices.Concat(g.listContacts(), g.listAwaitedSuccessors(), g.listAwaitedLedgers(), g.listQueriedNodes())
+	awaited := slices.Concat(g.listContacts(), g.listAwaitedSuccessors(), g.listAwaitedWitnesses())
 	return slices.DeleteFunc(g.selectOthers(awaited), func(name topology.NodeID) bool {
 		return g.recovery.answers[name] != nil || g.recovery.previousAnswers[name] != nil
 	})
@@ -135,7 +129,7 @@ func (g *group) tickRecovery() {
 
 func (g *group) startProbeRound() {
 	*g.recovery = recovery{nonce: g.host.random.Uint64(), expiresAt: g.host.uptime + probeRoundTimeout, copied: g.recovery.copied,
-		restoredAt: max(g.recovery.restoredAt, g.log.restoredAt), hasDependentPeer: g.recovery.hasDependentPeer, isOutdated: map[topology.NodeID]bool{},
+		restoredAt: max(g.recovery.restoredAt, g.log.restoredAt), isOutdated: map[topology.NodeID]bool{},
 		answers: map[topology.NodeID]*message.RecoveryAnswer{}, previousAnswers: g.recovery.answers,
 		conflicts: map[topology.NodeID]*message.RecoveryAnswer{}, unverified: map[topology.NodeID]*message.RecoveryAnswer{}}
 	g.sendProbes()
@@ -143,7 +137,7 @@ func (g *group) startProbeRound() {
 
 func (g *group) sendProbes() {
 	for _, target := range g.listProbeTargets() {
-		if !g.recovery.hasFinalAnswer(target) {
+		if !g.recovery.hasAnswer(target) {
 			g.sendProbe(target, g.recovery.nonce, false)
 		}
 	}
@@ -208,7 +202,7 @@ func (g *group) advanceRecovery() {
 	}
 	if g.isCovered(r.hasStableAnswer) {
 		g.finishRecovery()
-	} else if g.isCovered(r.hasFinalAnswer) {
+	} else if g.isCovered(r.hasAnswer) {
 		g.startProbeRound()
 	}
 }
@@ -244,13 +238,8 @@ func (r *recovery) hasRecoveredAnswer(name topology.NodeID) bool {
 	return r.answers[name].GetRecovered()
 }
 
-// hasFinalAnswer excludes a provisional answer, unless the operator chose the voters in a restore.
-func (r *recovery) hasFinalAnswer(name topology.NodeID) bool {
-	return r.hasAnswer(name) && (!r.answers[name].IsProvisional || r.restoredAt != 0)
-}
-
 func (r *recovery) hasStableAnswer(name topology.NodeID) bool {
-	return r.hasFinalAnswer(name) && r.answers[name].Incarnation == r.previousAnswers[name].GetIncarnation()
+	return r.hasAnswer(name) && r.answers[name].Incarnation == r.previousAnswers[name].GetIncarnation()
 }
 
 // isCovered applies the rule in the comment on recovery, with isPresent as the test for the all-voters case.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 
 	"kiwara.example/steer/internal/lab/require"
@@ -144,18 +143,13 @@ func (c *cluster) requireNoLeader(id GroupID, duration clock.Millis) {
 	}
 }
 
-// The running replicas cannot tell these schedules from that of TestGroupWithAnEntryWaitsForItsReplacedVoter.
-func TestGroupCommitsWithADeadMinorityAfterRestartsOnIntactDisks(t *testing.T) {
+// The running replicas cannot tell these schedules from that of TestGroupWithAnEntryWaitsForItsReplacedVoter, so a leader would lose an entry there.
+func TestRestartedReplicasWaitForADeadOneThoughTheirDisksAreIntact(t *testing.T) {
 	for _, test := range []struct{ members, restarted string }{{"ABC", "A"}, {"ABCDE", "AB"}} {
 		c := newRunningCluster(t, test.members)
 		c.kill("C")
 		c.restart(test.restarted)
-		c.run(10 * clock.Second)
-		var violation error
-		if c.findLeader(0) == "" {
-			violation = errors.New("the group " + test.members + " has no leader after the restart of " + test.restarted)
-		}
-		require.ExpectedFailure(t, "restart-waits-for-dead-replica", violation)
+		c.requireNoLeader(0, 10*clock.Second)
 		c.restartWithDisk("C", disk.New())
 		c.healAndVerify()
 	}

@@ -1,14 +1,3 @@
-// Package replica runs the Raft groups of one controller or ledger over one store.
-//
-// Invariants:
-//   - Every start may be a rollback. A replica neither votes nor acknowledges before it has recovered (recovery.go).
-//   - A vote or acknowledgement of a superseded incarnation is never counted (incarnation.go).
-//   - No log is copied from, or counted for, a replica that has committed another history (conflict.go).
-//   - No vote or acknowledgement counts before the writes behind it are synced. Nothing else waits for a sync (sync.go).
-//   - A log's base advances only after the audit log is synced that far. The audit log is the only snapshot.
-//   - The output depends only on the calls, the stored state and Environment.Incarnation.
-//
-// docs/storage.md describes the protocol and the files.
 package replica
 
 import (

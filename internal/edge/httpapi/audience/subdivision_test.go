@@ -1,7 +1,6 @@
 package audience
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -12,7 +11,7 @@ import (
 	"kiwara.example/steer/internal/lab/require"
 )
 
-func TestSubdivisionCodeMatchesAFileThatHasOnlyNames(t *testing.T) {
+func TestSubdivisionCodeIsReportedForAFileThatHasOnlyNames(t *testing.T) {
 	deployment, err := loadDeployment(t, config.Audience{RegionByLocation: map[string]string{"CA-BC": "west"}})
 	require.NoError(t, err)
 	databases := &Databases{}
@@ -24,10 +23,10 @@ func TestSubdivisionCodeMatchesAFileThatHasOnlyNames(t *testing.T) {
 		t.Errorf("CheckLocations = %v, expected an error that names CA-BC", err)
 	}
 	require.NoError(t, databases.CheckLocations(map[string]string{"CA": "west", "CA-British Columbia": "west", "IN-Goa": "west"}))
+	deployment, err = loadDeployment(t, config.Audience{RegionByLocation: map[string]string{"CA-British Columbia": "west"}})
+	require.NoError(t, err)
 	indexed := topology.New(deployment)
-	var violation error
 	if cohort := databases.NewResolver(indexed, []topology.RegionID{0, 1}).ResolveCohort(Viewer{Address: ParseAddress("192.0.2.1")}); cohort.Region() != 1 {
-		violation = fmt.Errorf("the viewer is in %s, expected the region west", indexed.FormatCohort(cohort))
+		t.Errorf("the viewer is in %s, expected the region west", indexed.FormatCohort(cohort))
 	}
-	require.ExpectedFailure(t, "subdivision-codes", violation)
 }

@@ -105,6 +105,17 @@ func (c *Cluster) GetTopology() *topology.Topology { return c.topology }
 // GetDeploymentID returns the identifier that real nodes take from their certificates. It differs for each seed.
 func (c *Cluster) GetDeploymentID() string { return fmt.Sprint("seed-", c.options.Seed) }
 
+// Sign stands for the deployment's certificate authority.
+func (c *Cluster) Sign(data []byte) ([]byte, error) { return c.buildSignature(data), nil }
+
+func (c *Cluster) buildSignature(data []byte) []byte {
+	return append([]byte(c.GetDeploymentID()), data...)
+}
+
+func (c *Cluster) verifySignature(data, signature []byte) bool {
+	return slices.Equal(signature, c.buildSignature(data))
+}
+
 // FindProcess returns the process named id, or nil.
 func (c *Cluster) FindProcess(id topology.NodeID) *Process { return c.processByID[id] }
 

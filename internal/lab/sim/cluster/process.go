@@ -148,7 +148,7 @@ func (p *Process) start() (err error) {
 	options := node.Options{
 		Self: p.name, Incarnation: p.random.Uint64() | 1, Deployment: p.deployment, Send: p.send,
 		Logger: slog.New(p.log), FileSystem: p.disk, DataDirectory: DataDirectory,
-		DeploymentID: c.GetDeploymentID(), RunInBackground: p.runInBackground,
+		DeploymentID: c.GetDeploymentID(), VerifySignature: c.verifySignature, RunInBackground: p.runInBackground,
 		Observer: recorder.NewEdge(p.ID, c.topology, &p.records, func() int64 { return int64(c.now) }),
 	}
 	options.Monotonic, options.SystemTime = p.clock.read(c.now, c.topology.Windows.Origin)

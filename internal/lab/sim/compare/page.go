@@ -14,12 +14,13 @@ import (
 	"strings"
 	"time"
 
+	"kiwara.example/steer/internal/base/chart"
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/lab/sim/report"
 	"kiwara.example/steer/internal/lab/sim/scenario"
 )
 
-//go:embed page.tmpl figure.tmpl
+//go:embed page.tmpl
 var templateFiles embed.FS
 
 var templates = template.Must(template.ParseFS(templateFiles, "*.tmpl"))
@@ -56,7 +57,7 @@ type pageView struct {
 	Verdict               *verdict
 	Table, SweepTable     [][]string
 	Savings               []string
-	Timeline, SweepFigure figureView
+	Timeline, SweepFigure template.HTML
 }
 
 // variantView describes one scenario file.
@@ -71,7 +72,7 @@ func (c *Comparison) listVariants() (variants []variantView) {
 	for _, candidate := range slices.CompactFunc(slices.Clone(c.Candidates), func(a, b *Candidate) bool { return a.Variant == b.Variant }) {
 		variant := variantView{Name: candidate.Variant, Scenario: candidate.Scenario, CapDollars: candidate.Scenario.ComputeCap().Dollars()}
 		for _, incident := range listIncidents(candidate.Scenario) {
-			variant.Incidents = append(variant.Incidents, incident.description)
+			variant.Incidents = append(variant.Incidents, incident.Description)
 		}
 		variants = append(variants, variant)
 	}
@@ -79,8 +80,8 @@ func (c *Comparison) listVariants() (variants []variantView) {
 }
 
 // listSharedIncidents returns the incidents that every candidate has.
-func (c *Comparison) listSharedIncidents() []span {
-	return slices.DeleteFunc(listIncidents(c.Candidates[0].Scenario), func(incident span) bool {
+func (c *Comparison) listSharedIncidents() []chart.Span {
+	return slices.DeleteFunc(listIncidents(c.Candidates[0].Scenario), func(incident chart.Span) bool {
 		return slices.ContainsFunc(c.Candidates, func(other *Candidate) bool { return !slices.Contains(listIncidents(other.Scenario), incident) })
 	})
 }
@@ -96,50 +97,50 @@ func (c *Comparison) WriteFiles(directory string) error {
 	}
 	page := pageView{
 		Scenario: s, Variants: c.listVariants(), HasConditions: c.hasConditions(),
-		Verdict: c.buildVerdict(), Table: c.buildTable(), Timeline: layOutFigure(labels, charts),
+		Verdict: c.buildVerdict(), Table: c.buildTable(), Timeline: chart.RenderFigure(labels, charts...),
 	}
 	sweepPath := filepath.Join(directory, "caps.svg")
 	err := os.RemoveAll(sweepPath)
 	if len(c.CapRatios) > 0 {
 		page.SweepTable = c.buildSweepTable()
 		page.Savings = c.describeSavings()
-		page.SweepFigure = layOutFigure(labels, []chart{c.buildSweepChart()})
-		err = writeTemplate(sweepPath, "figure", page.SweepFigure)
+		page.SweepFigure = chart.RenderFigure(labels, c.buildSweepChart())
+		err = os.WriteFile(sweepPath, []byte(page.SweepFigure), 0o644)
 	}
 	data, marshalErr := json.MarshalIndent(c, "", "  ")
 	return errors.Join(err, marshalErr,
 		os.WriteFile(filepath.Join(directory, "compare.json"), append(data, '\n'), 0o644),
-		writeTemplate(filepath.Join(directory, "timeline.svg"), "figure", layOutFigure(labels, charts[:summaryChartCount])),
-		writeTemplate(filepath.Join(directory, "compare.html"), "page", page))
+		os.WriteFile(filepath.Join(directory, "timeline.svg"), []byte(chart.RenderFigure(labels, charts[:summaryChartCount]...)), 0o644),
+		writePage(filepath.Join(directory, "compare.html"), page))
 }
 
-func writeTemplate(path, name string, view any) error {
+func writePage(path string, view pageView) error {
 	var text bytes.Buffer
-	if err := templates.ExecuteTemplate(&text, name, view); err != nil {
+	if err := templates.ExecuteTemplate(&text, "page", view); err != nil {
 		return err
 	}
 	return os.WriteFile(path, text.Bytes(), 0o644)
 }
 
 // buildTimelines plots the first seed of each candidate, over the incidents that they share.
-func (c *Comparison) buildTimelines() []chart {
-	var charts []chart
+func (c *Comparison) buildTimelines() []chart.Chart {
+	var charts []chart.Chart
 	for _, timeline := range timelines {
-		plot := chart{title: timeline.title, height: 190, spans: c.listSharedIncidents()}
+		plot := chart.Chart{Title: timeline.title, Height: 190, Spans: c.listSharedIncidents()}
 		secondCount := 0
 		for _, candidate := range c.Candidates {
 			series := candidate.Reports[0].Series
-			plot.lines = append(plot.lines, downsample(series, timeline.read))
+			plot.Lines = append(plot.Lines, downsample(series, timeline.read))
 			secondCount = max(secondCount, len(series))
 		}
-		lowest, highest := findExtent(plot.lines)
+		lowest, highest := chart.FindExtent(plot.Lines)
 		if timeline.unit == "%" {
-			lowest.y = 0
+			lowest.Y = 0
 		}
-		plot.xAxis = newTimeAxis(float64(secondCount))
-		plot.yAxis = fitAxis(lowest.y, highest.y, "", timeline.unit)
+		plot.XAxis = newTimeAxis(float64(secondCount))
+		plot.YAxis = chart.FitAxis(lowest.Y, highest.Y, "", timeline.unit)
 		if timeline.isLogarithmic {
-			plot.useLogarithmicScale(minStalledPercent, timeline.unit)
+			plot.UseLogarithmicScale(minStalledPercent, timeline.unit)
 		}
 		charts = append(charts, plot)
 	}
@@ -147,8 +148,8 @@ func (c *Comparison) buildTimelines() []chart {
 }
 
 // downsample returns the means of at most maxPointCount equal runs of seconds.
-func downsample(series []report.Sample, read func(report.Sample) float64) []point {
-	var points []point
+func downsample(series []report.Sample, read func(report.Sample) float64) []chart.Point {
+	var points []chart.Point
 	length := numeric.DivideRoundingUp(len(series), maxPointCount)
 	for start := 0; start < len(series); start += length {
 		samples := series[start:min(start+length, len(series))]
@@ -156,32 +157,32 @@ func downsample(series []report.Sample, read func(report.Sample) float64) []poin
 		for _, sample := range samples {
 			sum += read(sample)
 		}
-		points = append(points, point{float64(start) + float64(len(samples))/2, sum / float64(len(samples))})
+		points = append(points, chart.Point{X: float64(start) + float64(len(samples))/2, Y: sum / float64(len(samples))})
 	}
 	return points
 }
 
-func (c *Comparison) buildSweepChart() chart {
-	plot := chart{title: "QoE against the cost of 1,000 viewer-hours, one point per cap", height: 380, hasMarkers: true}
+func (c *Comparison) buildSweepChart() chart.Chart {
+	plot := chart.Chart{Title: "QoE against the cost of 1,000 viewer-hours, one point per cap", Height: 380, HasMarkers: true}
 	for _, candidate := range c.Candidates {
-		plot.lines = append(plot.lines, candidate.listSweepPoints())
+		plot.Lines = append(plot.Lines, candidate.listSweepPoints())
 	}
-	lowest, highest := findExtent(plot.lines)
-	plot.xAxis = fitAxis(lowest.x, highest.x, "$", "")
-	plot.yAxis = fitAxis(lowest.y, highest.y, "", "")
+	lowest, highest := chart.FindExtent(plot.Lines)
+	plot.XAxis = chart.FitAxis(lowest.X, highest.X, "$", "")
+	plot.YAxis = chart.FitAxis(lowest.Y, highest.Y, "", "")
 	return plot
 }
 
 // listIncidents returns the events and faults that start before the end of s.
-func listIncidents(s *scenario.Scenario) []span {
-	var spans []span
+func listIncidents(s *scenario.Scenario) []chart.Span {
+	var spans []chart.Span
 	add := func(at, duration time.Duration, words ...string) {
 		if end := s.Duration; at < end {
 			if duration > 0 {
 				end = min(end, at+duration)
 			}
 			description := fmt.Sprintf("%s to %s: %s", formatTime(at.Seconds()), formatTime(end.Seconds()), strings.Join(words, " "))
-			spans = append(spans, span{at.Seconds(), end.Seconds(), description})
+			spans = append(spans, chart.Span{Start: at.Seconds(), End: end.Seconds(), Description: description})
 		}
 	}
 	for _, event := range s.Events {
@@ -201,6 +202,21 @@ func listIncidents(s *scenario.Scenario) []span {
 		}
 		add(fault.At, fault.For, words...)
 	}
-	slices.SortStableFunc(spans, func(a, b span) int { return cmp.Compare(a.start, b.start) })
+	slices.SortStableFunc(spans, func(a, b chart.Span) int { return cmp.Compare(a.Start, b.Start) })
 	return spans
+}
+
+// newTimeAxis returns an axis of seconds, labelled in minutes and seconds.
+func newTimeAxis(seconds float64) chart.Axis {
+	step := 1.0
+	for _, step = range []float64{1, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 6 * 3600} {
+		if seconds/step <= 12 {
+			break
+		}
+	}
+	return chart.Axis{Highest: seconds, Step: step, Format: formatTime}
+}
+
+func formatTime(seconds float64) string {
+	return fmt.Sprintf("%d:%02d", int(seconds)/60, int(seconds)%60)
 }

@@ -45,7 +45,7 @@ func TestPageNamesTheWinnerAndItsMarginAndExplainsTerms(t *testing.T) {
 
 func TestStallChartShowsAPolicyWithAHundredthOfTheStalls(t *testing.T) {
 	plot := newFinishedComparison(t, "name: test").buildTimelines()[0]
-	if percent := plot.yAxis.project(plot.lines[1][1].y, 0, 100); percent < 25 {
+	if percent := plot.YAxis.Project(plot.Lines[1][1].Y, 0, 100); percent < 25 {
 		t.Errorf("the smaller peak reaches %v%% of the chart's height, expected at least 25%%", percent)
 	}
 }

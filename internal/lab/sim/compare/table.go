@@ -7,6 +7,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"kiwara.example/steer/internal/base/chart"
 	"kiwara.example/steer/internal/lab/sim/report"
 )
 
@@ -140,10 +141,10 @@ func (c *Comparison) buildSweepTable() [][]string {
 }
 
 // listSweepPoints returns the candidate's mean cost and QoE at each cap.
-func (c *Candidate) listSweepPoints() []point {
-	var points []point
+func (c *Candidate) listSweepPoints() []chart.Point {
+	var points []chart.Point
 	for _, reports := range c.Sweep {
-		points = append(points, point{costMetric.computeMean(reports), qoeMetric.computeMean(reports)})
+		points = append(points, chart.Point{X: costMetric.computeMean(reports), Y: qoeMetric.computeMean(reports)})
 	}
 	return points
 }
@@ -156,17 +157,17 @@ func (c *Comparison) describeSavings() []string {
 	for _, other := range c.Candidates[1:] {
 		qoe := qoeMetric.computeMean(other.Reports)
 		otherCost := costMetric.computeMean(other.Reports)
-		index := slices.IndexFunc(points, func(p point) bool { return p.y >= qoe })
+		index := slices.IndexFunc(points, func(p chart.Point) bool { return p.Y >= qoe })
 		if index < 0 || otherCost == 0 {
 			sentences = append(sentences, fmt.Sprintf("%s reaches the QoE of %s (%.3f) at none of these caps.", first.Label, other.Label, qoe))
 			continue
 		}
-		cost := points[index].x
+		cost := points[index].X
 		qualifier := "at most "
 		if index > 0 {
 			below := points[index-1]
 			above := points[index]
-			cost = below.x + (above.x-below.x)*(qoe-below.y)/(above.y-below.y)
+			cost = below.X + (above.X-below.X)*(qoe-below.Y)/(above.Y-below.Y)
 			qualifier = ""
 		}
 		sentences = append(sentences, fmt.Sprintf("%s reaches the QoE of %s (%.3f) for %s%.0f%% of its cost.",

@@ -33,7 +33,7 @@ func TestPageDescribesEveryScenario(t *testing.T) {
 	comparison.Candidates[1] = other
 	requirePageText(t, comparison, "first</strong>. Simulated in virtual time: 1111", "second</strong>. Simulated in virtual time: 2222",
 		"<li>0:01 to 10:00: pop_down alpha-r01-1", "<li>0:01 to 10:00: pop_down bravo-r01-1")
-	if spans := comparison.buildTimelines()[0].spans; len(spans) > 0 {
+	if spans := comparison.buildTimelines()[0].Spans; len(spans) > 0 {
 		t.Errorf("the charts shade %v, which only one scenario has", spans)
 	}
 }

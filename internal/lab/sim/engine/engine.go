@@ -112,7 +112,11 @@ func New(s *scenario.Scenario, options Options) (*Simulation, error) {
 	}
 	t := topology.New(deployment)
 	sink := recordSink{simulation}
-	simulation.Plant = plant.New(s, t, plant.Options{Sink: sink, Workers: options.WorkerCount})
+	plantOptions := plant.Options{Sink: sink, Workers: options.WorkerCount}
+	if s.Cluster.HasStandbyEdges {
+		plantOptions.IsEdgeDown = func(edge topology.NodeID) bool { return simulation.Cluster.FindProcess(edge).GetNode() == nil }
+	}
+	simulation.Plant = plant.New(s, t, plantOptions)
 	if s.HasUnlistedPop {
 		deployment = removeLastPop(deployment)
 	}

@@ -22,10 +22,16 @@ func (s *Simulation) scheduleFault(index int) {
 			}
 		})
 	}
-	c.ScheduleFault(at, clock.FromDuration(fault.For), func() func() {
+	inject := func() func() {
 		targets := s.Scenario.SelectTargets(index, c.GetTopology(), s.findLeader)
 		if fault.Type == scenario.FaultPartition {
-			return c.Partition(s.findProcesses(targets), s.findProcesses(fault.ListCutPeers(c.GetTopology(), targets)))
+			cut := cluster.LinkFault{
+				From: s.findProcesses(targets), To: s.findProcesses(fault.ListCutPeers(c.GetTopology(), targets)), IsSymmetric: fault.Direction == "", LossRate: 1,
+			}
+			if fault.Direction == scenario.DirectionIncoming {
+				cut.From, cut.To = cut.To, cut.From
+			}
+			return c.AddLinkFault(cut)
 		}
 		return cluster.InjectEach(s.findProcesses(targets), func(p *cluster.Process) func() {
 			switch {
@@ -41,7 +47,10 @@ func (s *Simulation) scheduleFault(index int) {
 				return p.Kill()
 			}
 		})
-	})
+	}
+	for _, startTime := range fault.ListStartTimes() {
+		c.ScheduleFault(clock.FromDuration(startTime), clock.FromDuration(fault.For), inject)
+	}
 }
 
 func (s *Simulation) findLeader(role config.Role) topology.NodeID {

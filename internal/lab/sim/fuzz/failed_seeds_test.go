@@ -11,6 +11,14 @@ import (
 // failedPlans are the plans that have ever failed. journal/fault-simulation.md describes the bugs.
 // Allowances, floor reservations and their release belong to the budget design that those plans ran against.
 var failedPlans = slices.Concat(
+	// A new shard leader dropped the seats of restarted edges, which joiners had taken while the shard was down.
+	[]*Plan{NewPlan(908)}, listReducedPlan(908, 5, 11, 111),
+	// Sessions that reported at several edges after a pause renewed the floors of those that had left.
+	[]*Plan{NewPlan(1390)}, listReducedPlan(1390, 0, 107),
+	// The status added the overlapping bounds of a restore, and showed more than the cap as committed.
+	[]*Plan{NewPlan(145), NewPlan(186), NewPlan(207), NewPlan(331), NewPlan(383)},
+	// A peer sent a session away and back between two of its reports at one edge, which then raised it within its arrival window.
+	listReducedPlan(667, 131),
 	// Edges got too little money after a restore without their disks, or after crashes.
 	listReducedPlan(12366, 109, 113, 115), listReducedPlan(37317, 113, 115), listReducedPlan(206464, 4, 111, 113), listReducedPlan(5920, 111, 113),
 	listReducedPlan(17362, 104, 109, 130), listReducedPlan(200540, 4, 7, 12, 130), listReducedPlan(37164, 0, 109, 113, 129, 130),
@@ -37,7 +45,7 @@ var failedPlans = slices.Concat(
 	// A clock offset near the limit left links unusable.
 	listIdealPlans(508, 867, 1946, 1950, 14462, 17301),
 	// A node learned late that its clock was wrong, or kept it because of the pop-agents' offset.
-	listIdealPlans(56362, 95904),
+	listIdealPlans(56362),
 	// After a wrong clock on all nodes, the others restarted only once the pop-agents were back.
 	listIdealPlans(224, 840, 1205, 4795, 5541, 6270, 6615, 6774, 8909, 10374),
 	// A majority with the pop-agents kept a common clock error of under 1 s.

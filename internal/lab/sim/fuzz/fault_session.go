@@ -24,8 +24,8 @@ import (
 // maxSecondTabCount bounds the seats that second tabs leave behind.
 const maxSecondTabCount = 5
 
-func injectRandomEdges(r *run, g generator, _ []*cluster.Process) (string, func()) {
-	return "and all others", r.simulation.BalanceRequests(g.Rand)
+func injectRandomEdges(r *run, _ generator, _ []*cluster.Process) (string, func()) {
+	return "and all others", r.simulation.Plant.BalanceRequests()
 }
 
 // injectSecondTabs copies the states of a few standard players into tabs that poll and download nothing. The edge then gives

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"kiwara.example/steer/internal/lab/require"
@@ -26,15 +27,6 @@ func collectViolations(t *testing.T, expectedPattern string, plans ...[]*Plan) (
 	return violations
 }
 
-func TestStatusCommitsAtMostTheCap(t *testing.T) {
-	t.Parallel()
-	plans := []*Plan{NewPlan(17), NewPlan(21), NewPlan(42), NewPlan(88), NewPlan(123)}
-	for _, plan := range plans {
-		plan.ChecksStatus = true
-	}
-	require.ExpectedFailure(t, "status_overstates_commitment", collectViolations(t, "the ledger's status has", plans))
-}
-
 // The meters of this plan are 15 minutes late, and its sessions are short.
 func TestJoinersReplaceDepartedSessionsBehindLateMeters(t *testing.T) {
 	t.Parallel()
@@ -45,18 +37,38 @@ func TestJoinersReplaceDepartedSessionsBehindLateMeters(t *testing.T) {
 func TestBoundCoversStuckCountersWhileNoShardReports(t *testing.T) {
 	t.Parallel()
 	violations := collectViolations(t, "the ledger's bound", listReducedPlan(247, 8, 115, 127), listReducedPlan(17573, 0, 127), []*Plan{NewPlan(1886)})
-	require.ExpectedFailure(t, "stuck_counters_without_reports", violations)
+	require.NoError(t, violations)
 }
 
-// The meters of this plan begin to hide a lag of 7 s.
-func TestCommitmentsFitTheCapUnderAHiddenMeterLag(t *testing.T) {
+// The meters of this plan hide a lag of 7 s, in a window of a minute. The ledger refunds those bytes, and sells their money again.
+func TestHiddenMeterLagCommitsAtMostItsBytesTwice(t *testing.T) {
 	t.Parallel()
-	require.ExpectedFailure(t, "committed_under_hidden_meter_lag", collectViolations(t, "micro-dollars of window 0, and the cap is", listReducedPlan(2390, 128)))
+	for _, example := range runPlan(t, listReducedPlan(2390, 128)[0]).Examples {
+		_, figures, _ := strings.Cut(example, " commit ")
+		var committed, limit float64
+		if _, err := fmt.Sscanf(figures, "%f micro-dollars of window 0, and the cap is %f", &committed, &limit); err != nil || committed > (1+7.0/60)*limit {
+			t.Error(example)
+		}
+	}
+}
+
+// In these plans, a node also once learned late that its clock was wrong.
+func TestCreditReturnsAfterTheRestartOfAnEdge(t *testing.T) {
+	t.Parallel()
+	violations := collectViolations(t, "the edges hold a rate of", addRetiredPopPlans(listIdealPlans(95904)))
+	require.ExpectedFailure(t, "repeated_kills_strand_credit", violations)
+	for line := range strings.Lines(fmt.Sprint(violations)) {
+		_, figures, _ := strings.Cut(line, "the edges hold a rate of ")
+		var heldRate, usableRate float64
+		if _, err := fmt.Sscanf(figures, "%f, and could use %f", &heldRate, &usableRate); err != nil || heldRate < 0.45*usableRate {
+			t.Errorf("%s: expected at least 45%% of the usable rate", line)
+		}
+	}
 }
 
 func TestGrantsFitTheCreditAfterAPriceCut(t *testing.T) {
 	t.Parallel()
-	require.ExpectedFailure(t, "unpaid_grant_after_price_cut", collectViolations(t, "has granted a rate", []*Plan{NewPlan(949)}))
+	require.NoError(t, collectViolations(t, "has granted a rate", []*Plan{NewPlan(949)}))
 }
 
 func useEdgePools(plans []*Plan) []*Plan {
@@ -70,17 +82,17 @@ func useEdgePools(plans []*Plan) []*Plan {
 func TestRestoreCountsASliceThatNoReceiptShows(t *testing.T) {
 	t.Parallel()
 	violations := collectViolations(t, "the shards may have sold", useEdgePools(listReducedPlan(93, 0, 113)))
-	require.ExpectedFailure(t, "restore_omits_uncommitted_slice", violations)
+	require.NoError(t, violations)
 }
 
 func TestPoolsAdmitJoinersAfterARestore(t *testing.T) {
 	t.Parallel()
 	violations := collectViolations(t, "joiners for lack of money", useEdgePools(listReducedPlan(248, 113)))
-	require.ExpectedFailure(t, "joiners_wait_after_restore_with_pool", violations)
+	require.NoError(t, violations)
 }
 
 func TestCapCutHoldsWhileADuplicatedPoolMemberTakesOver(t *testing.T) {
 	t.Parallel()
 	violations := collectViolations(t, "micro-dollars of window 1, and the cap is", useEdgePools(listReducedPlan(493, 123, 125, 133)))
-	require.ExpectedFailure(t, "cap_cut_with_duplicated_pool_member", violations)
+	require.NoError(t, violations)
 }

@@ -1,5 +1,3 @@
-// Package fuzz is deterministic fault simulation. From a seed it draws a small world, a tight cap, incidents and
-// overlapping faults, runs the production nodes through them, and checks safety and liveness.
 package fuzz
 
 import (
@@ -34,8 +32,6 @@ type Plan struct {
 	NewPopProvider string
 	// IsWholeWindow marks a plan of NewWholeWindowPlan.
 	IsWholeWindow bool
-	// ChecksStatus adds Oracle.ExpectStatusWithinCap.
-	ChecksStatus bool
 	// HasEdgePools replaces the named edges with pools.
 	HasEdgePools bool
 }
@@ -69,6 +65,10 @@ func NewPlan(seed uint64) *Plan {
 	p := newIdealPlan(seed)
 	p.drawIntegrations()
 	p.drawPlayers()
+	if conditions := p.Scenario.Conditions; conditions != nil {
+		// A count alone is the tighter limit, and the recorded seeds have it. A whole window also declares headroom_kbps.
+		conditions.DisableDeclaredKbps = true
+	}
 	p.drawPeriod()
 	p.drawNewPop()
 	return p

@@ -83,9 +83,6 @@ func (p *Plan) Run(log io.Writer, sink history.Sink) (*Outcome, error) {
 	watcher.ExpectListedSettings(p.HealedAt)
 	watcher.ExpectNoBannedGateRaises()
 	watcher.ExpectExplainedFalls()
-	if p.ChecksStatus {
-		watcher.ExpectStatusWithinCap()
-	}
 	simulation.OnRecord = append(simulation.OnRecord, r.loss.Append)
 	simulation.OnPopReport = append(simulation.OnPopReport, r.applyMeterResets)
 	c.SetLatency(p.Latency, p.Jitter)

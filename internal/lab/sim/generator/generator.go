@@ -1,4 +1,3 @@
-// Package generator draws random scenarios, so that a policy can be tuned on some and judged on others.
 package generator
 
 import (

@@ -34,7 +34,7 @@ var plantedBugs = []mutation{
 		{"ledger/account.go", "spending.DecodeSchedule(request.Allocated).DropBefore(from)", "spending.NoSpend"}}},
 	{"earlier slice counts as an acknowledgement", checker.Budget, []edit{{"ledger/round.go", "if request.Version == a.slice.Version {", "if true {"}}},
 	{"later windows have no cap", checker.Budget, []edit{
-		{"ledger/promise.go", "window <= windows.WindowAt(from+findSliceLength(model))+1", "window <= windows.WindowAt(from)"}}},
+		{"ledger/promise.go", "\treturn budgets\n", "for index := range budgets[1:] {\nbudgets[1+index].limit *= 100\n}\nreturn budgets\n"}}},
 	{"tokens at a boundary count in one window", checker.Budget, []edit{{"ledger/promise.go", "backlogLength: getBacklogLength(model)", "backlogLength: 0"}}},
 	{"refund omits the tokens and the time since the checkpoint", checker.Budget, []edit{
 		{"ledger/round.go", "meterBound := s.spent + tokens + sumIntegrals(totals, l.meter.checkpoint, from)", "meterBound := s.spent"}}},
@@ -112,8 +112,11 @@ var plantedBugs = []mutation{
 
 	{"directory of any owner is opened", fuzz.Crash, []edit{
 		{"storage/datadir/datadir.go", "!proto.Equal(stored, expected)", "!proto.Equal(stored, stored)"}}},
-	{"logs of two histories are compared by term", fuzz.Crash, []edit{
-		{"storage/replica/recovery.go", " || !g.screenAnswer(from, answer)", ""}}},
+	{"logs of two histories are compared by term", checker.Durability, []edit{
+		{"storage/replica/recovery.go", " || !g.screenAnswer(from, answer)", ""},
+		// The history in the link headers keeps most such logs apart by itself.
+		{"runtime/node/generation.go", "n.links.SettingsVersion != 0 && historyID != n.links.HistoryID", "false"},
+		{"runtime/node/witnesses.go", "logged == nil || logged.GetRevision()", "true || logged.GetRevision()"}}},
 	{"restored ledger believes its backup's spend", checker.Budget, []edit{
 		{"ledger/rebuild.go", "m.openWindow(window).BoundMicros = int64(min(bound, meterBound).RoundUp())", "_ = meterBound"}}},
 	{"restore takes the shortest backup", checker.Durability, []edit{{"storage/replica/restore.go",
@@ -125,13 +128,14 @@ var plantedBugs = []mutation{
 
 	{"frozen edge raises ceilings", oracle.Override, []edit{{"edge/reports.go", "current.freshUntil && !e.isFrozen", "current.freshUntil"}}},
 	{"edge takes settings only from a ledger, and tokens from any pop-agent", oracle.Override, []edit{
-		{"runtime/node/catchup.go", "return !isGrant ||", "return true || !isGrant ||"},
-		{"protocol/message/sender.go", "sender == config.RoleLedger || receiver == config.RoleEdge", "sender == config.RoleLedger"}}},
+		{"runtime/node/generation.go", "return header.GetSettingsVersion() > min(n.receivedVersion, n.settings.Version) || n.isForeign(header)", "return false"},
+		{"protocol/message/sender.go", "sender == config.RoleLedger || receiver == config.RoleEdge || receiver == config.RoleLedger || sender == config.RoleController",
+			"receiver == config.RoleLedger || sender == config.RoleLedger"}}},
 
 	{"new shard leader sells nothing", oracle.Liveness, []edit{
 		{"controller/escrow/seller.go", "allocated: spending.DecodeSchedule(state.GetAllocated())",
 			"allocated: spending.NewConstant(money.Rate(state.GetAllocatedSeatRate() << 8))"}}},
-	{"silent floors count several times", oracle.Liveness, []edit{{"ledger/audience.go", "heldRate += money.Rate(silent.Rate)", "heldRate += 8 * money.Rate(silent.Rate)"}}},
+	{"silent floors count several times", oracle.Liveness, []edit{{"ledger/release.go", "+ s.sumRates(matchAll) -", "+ 8*s.sumRates(matchAll) -"}}},
 	{"tokens of a dead edge never return", oracle.Liveness, []edit{{"popagent/agent.go", "p.tokens.deleteExpiredAccounts(now)", ""}}},
 	{"restarted replicas wait for a leader", oracle.Liveness, []edit{{"storage/replica/recovery.go", "!hasRecoveredPeers && !hasAllPeers", "!hasRecoveredPeers && (!hasAllPeers || g.log.term > 0)"}}},
 }

@@ -125,7 +125,6 @@ func (b *bill) observeSettings(now clock.Millis, leader *ledger.Ledger) {
 	if last.isCommitmentKnown || status.Ledger.CommittedMicros == 0 {
 		return
 	}
-	const horizonWindowCount = 8
 	for window := range topology.BudgetWindow(horizonWindowCount) {
 		window += windows.WindowAt(windows.Origin + now)
 		current, _ := leader.GetWindowStatus(window)

@@ -1,6 +1,8 @@
 package oracle
 
 import (
+	"slices"
+
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/lab/checker"
@@ -93,7 +95,7 @@ func (w *fallWatcher) observeMessage(m *cluster.Message) {
 
 // lacksMoney reports whether the credit of account, or the pace, does not pay for its last demand throughout a ceiling that starts at edgeTime.
 func (w *fallWatcher) lacksMoney(account *edgeAccount, edgeTime clock.Millis) bool {
-	if account == nil || account.terms.GetPaceShare() > 0 && account.terms.PaceShare < 1 {
+	if account == nil || account.request == nil || account.terms.GetPaceShare() > 0 && account.terms.PaceShare < 1 {
 		return true
 	}
 	length := w.model.MinCeilingLifetime
@@ -208,6 +210,10 @@ func (w *fallWatcher) findMinRung(r renewal, previous heldCeiling) int {
 	// A grant may have expired. That of a clock which the edge cannot prove counts as expired.
 	for _, grant := range []player.Grant{r.echoed, previous.grant} {
 		rung = min(rung, n.Core().(*edge.Edge).GetClocks().ConvertGrant(grant).RungAfterReply(ladder, r.issuedAt))
+	}
+	if !slices.Contains(ladder, r.grant.Kbps) {
+		// The edge has changed its ladder since it issued the grant, which the former one has rounded down.
+		rung--
 	}
 	switch pops := n.Settings().Topology.Pops; {
 	case !r.isArrival:

@@ -90,6 +90,9 @@ func (w *budgetWatcher) recordReplies(exchange *engine.Exchange) {
 		s := w.openSession(report.Session, &report.Held)
 		s.cohort, s.channel, s.kind, s.mayLackBucket = report.Cohort, report.Channel, report.Kind, report.Flags&player.NoBucket != 0
 		s.lacksBucket = s.mayLackBucket
+		if directive.Ceiling.Kbps != 0 {
+			w.openEdge(directive.Ceiling.Clock, exchange.Process.GetCallReceiver())
+		}
 		w.recordGrant(s, issuedGrant{
 			Grant: directive.Ceiling, pop: selectPop(report.Path, directive), at: exchange.HandledAt, issuedAt: directive.IssuedAt,
 			isJoin: report.Path == topology.NoPop && report.Held.Kbps == 0,
@@ -147,9 +150,6 @@ func (w *budgetWatcher) recordGrant(s *sessionGrants, g issuedGrant) {
 	s.tariff, s.pop = t, g.pop
 	lowestFloor := t.computeLowestFloor(s)
 	isEnforced := t.isEnforced(s.kind, g.pop)
-	if g.at > s.idleUntil && !g.isJoin && !g.isRepeated {
-		w.unadmittedAt = max(w.unadmittedAt, g.at)
-	}
 	if g.at >= s.issuedAt && !g.isRepeated {
 		previousRate := s.floorRate
 		s.issuedAt, s.idleUntil, s.floorRate = g.at, g.at+g.IdleUntil-g.issuedAt, 0

@@ -1,5 +1,3 @@
-// Package oracle checks a simulation against what only the simulator knows. The checker must take the roles' word
-// for the age of their telemetry and the state of their budget; the oracle sees the reports and messages themselves.
 package oracle
 
 import (

@@ -6,6 +6,7 @@ import (
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -47,9 +48,13 @@ func (l *readingLog) isTruthful(b *bill, pop topology.PopID) bool {
 	}
 	return !slices.ContainsFunc(l.sent, func(reading *message.MeterReading) bool {
 		second := int(max(0, clock.Millis(reading.MeteredAtMs)-b.initial.Windows.Origin) / clock.Second)
-		micros := int64(b.initial.Pops[pop].Price.CostOf(reading.CumulativeBytes))
+		micros := int64(computeReadingCost(&b.initial.Pops[pop], reading))
 		return reading.MeterEpoch != l.sent[0].MeterEpoch || second+1 < len(totals) && (micros < totals[second] || micros > totals[second+1])
 	})
+}
+
+func computeReadingCost(pop *topology.Pop, reading *message.MeterReading) money.Micros {
+	return pop.Price.CostOf(reading.CumulativeBytes) + pop.RequestPrice.CostOf(reading.CumulativeRequests)
 }
 
 // findNeighbors returns the scenario seconds that enclose second and the nearest readings on both of its sides.

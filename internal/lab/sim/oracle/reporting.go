@@ -37,7 +37,9 @@ func (w *measurementWatcher) observeRequest(exchange *engine.Exchange) {
 	for index := range exchange.Polls {
 		poll := &exchange.Polls[index]
 		// A repeated estimate is no new measurement: its player may have paused long ago.
-		isNewEstimate := poll.EstimateKbps != w.estimatesKbps[poll.State.Session]
+		// Nor is a first one, unless the time of the player's arrival on its path bounds its age.
+		canDateEstimate := poll.EchoedEstimate != 0 || w.estimatesKbps[poll.State.Session] != 0 || poll.State.MovedAt != 0
+		isNewEstimate := canDateEstimate && poll.EstimateKbps != w.estimatesKbps[poll.State.Session]
 		if poll.EstimateKbps > 0 {
 			w.estimatesKbps[poll.State.Session] = poll.EstimateKbps
 		}

@@ -12,7 +12,6 @@ import (
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/protocol/message"
-	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -22,6 +21,8 @@ const (
 	maxReadingDelay = 150
 	// maxCheckpointAge is how much of the time before a round the spend in the status may lack.
 	maxCheckpointAge = 3 * clock.Second
+	// horizonWindowCount exceeds the budget windows that a slice reaches.
+	horizonWindowCount = 8
 	// countingTime covers a session's next report, its edge's count of the sessions, and the way to a round.
 	countingTime = 5 * clock.Second
 )
@@ -35,9 +36,8 @@ type spendWatcher struct {
 	// readings is indexed by PoP.
 	readings []readingLog
 	// leader is the process that led, and built rounds, at the last whole second. It is nil if none did.
-	leader       *cluster.Process
-	term         uint64
-	checksStatus bool
+	leader *cluster.Process
+	term   uint64
 	// haltedAt is when the ledger was last halted. mayExceedCap holds from a cause of an excess until no window has one.
 	haltedAt     clock.Millis
 	mayExceedCap bool
@@ -69,15 +69,24 @@ func (w *spendWatcher) findLeader() *ledger.Ledger {
 	return nil
 }
 
+// observeSettings gives the bill the versions that the leader has applied. It returns that leader, or nil if none has any.
+func (w *spendWatcher) observeSettings() *ledger.Ledger {
+	leader := w.findLeader()
+	if leader == nil || leader.GetHistory().GetCurrent() == nil {
+		return nil
+	}
+	w.bill.observeSettings(w.simulation.Cluster.Now(), leader)
+	return leader
+}
+
 // observeLeader runs at each whole second.
 func (w *spendWatcher) observeLeader() {
 	c := w.simulation.Cluster
 	c.Schedule(c.Now()+clock.Second, w.observeLeader)
 	now := w.topology.Windows.Origin + c.Now()
 	status := &message.NodeStatus{}
-	leader := w.findLeader()
-	if leader != nil && leader.GetHistory().GetCurrent() != nil {
-		w.bill.observeSettings(c.Now(), leader)
+	leader := w.observeSettings()
+	if leader != nil {
 		leader.FillStatus(now, status)
 	}
 	roundAge := now - clock.Millis(status.Ledger.GetRoundAtMs())
@@ -86,9 +95,7 @@ func (w *spendWatcher) observeLeader() {
 	w.leader = c.FindLeader(config.RoleLedger, 0)
 	if isSteady {
 		w.recordSpent(status.Ledger)
-		if w.checksStatus {
-			w.checkStatus(leader, status.Ledger)
-		}
+		w.checkStatus(leader, status.Ledger)
 		// The errors of a rise and of a later cut could cancel by the end of the run.
 		if w.bill.hasChanges() && c.Now()%(3*clock.Second) == 0 {
 			w.checkRecordedSpend()
@@ -146,24 +153,23 @@ func (w *spendWatcher) recordSpent(status *message.LedgerStatus) {
 	}
 }
 
-// ExpectStatusWithinCap checks the committed spend that steer status shows, which is an upper bound of the one that the oracle always
-// checks. It may rise above the cap only with a change of the settings, a restore, spend that no grant limits, or sessions that play
-// without a floor.
-func (o *Oracle) ExpectStatusWithinCap() { o.spend.checksStatus = true }
-
+// checkStatus checks the committed spend that steer status shows. It may rise above the cap only with a change of the settings, which a restore can
+// delay, or by bytes that a rising counter has shown late.
 func (w *spendWatcher) checkStatus(leader *ledger.Ledger, status *message.LedgerStatus) {
 	now := w.simulation.Cluster.Now()
-	// Each round rounds its bound of the spend up to a whole micro-dollar.
-	roundCount := 1 + money.Micros(now%w.topology.Windows.Length/clock.Second)
 	current, _ := leader.GetWindowStatus(topology.BudgetWindow(status.Window))
-	next, _ := leader.GetWindowStatus(topology.BudgetWindow(status.Window + 1))
+	hasLaterExcess := false
+	for window := range topology.BudgetWindow(horizonWindowCount) {
+		later, _ := leader.GetWindowStatus(topology.BudgetWindow(status.Window+1) + window)
+		hasLaterExcess = hasLaterExcess || later.Committed > later.Cap
+	}
 	changedAt := clock.Millis(w.bill.getNewest().latest) * clock.Second
 	switch {
-	case w.budget.receipt.GetManifestRate() > 0 || now <= max(w.budget.unadmittedAt, w.haltedAt, changedAt)+countingTime:
+	case w.bill.hasChanges() && now <= max(w.haltedAt, changedAt)+countingTime:
 		w.mayExceedCap = true
-	case current.Committed <= current.Cap+roundCount:
-		w.mayExceedCap = w.mayExceedCap && next.Committed > next.Cap
-	case !w.mayExceedCap:
+	case current.Committed <= current.Cap+1:
+		w.mayExceedCap = w.mayExceedCap && hasLaterExcess
+	case !w.mayExceedCap && float64(current.Committed-current.Cap) > w.findHighestHiddenSpend():
 		w.result.AddViolation(checker.Budget, "at %d ms, the ledger's status has %d micro-dollars committed, and the cap is %d", now, current.Committed, current.Cap)
 	}
 }
@@ -211,7 +217,7 @@ func (w *spendWatcher) sumHiddenSpend(untilSecond int) (total float64) {
 				billed += float64(w.bill.initialMicros[billedUntil][id])
 			}
 			// The ledger drops a false jump of the counter.
-			if cost := float64(w.topology.Pops[id].Price.CostOf(reading.CumulativeBytes)); cost > shown && cost <= 2*billed {
+			if cost := float64(computeReadingCost(&w.topology.Pops[id], reading)); cost > shown && cost <= 2*billed {
 				// The round may have applied any of the readings from untilSecond on.
 				if shown = cost; second < untilSecond || billed-shown > hidden {
 					hidden = billed - shown
@@ -221,6 +227,15 @@ func (w *spendWatcher) sumHiddenSpend(untilSecond int) (total float64) {
 		total += max(0, hidden)
 	}
 	return total * w.bill.multiplyRises(0)
+}
+
+// findHighestHiddenSpend returns the highest result of sumHiddenSpend in the current window.
+func (w *spendWatcher) findHighestHiddenSpend() (highest float64) {
+	now, length := w.simulation.Cluster.Now(), w.topology.Windows.Length
+	for at := now - now%length; at < now-maxCheckpointAge; at += clock.Second {
+		highest = max(highest, w.sumHiddenSpend(int(at/clock.Second)))
+	}
+	return highest
 }
 
 // checkCaps is the checker's test of each window, at the prices and caps that operators have set since the start.

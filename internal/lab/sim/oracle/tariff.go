@@ -35,7 +35,9 @@ func (w *budgetWatcher) refreshTariff(edge *edgeAccount) {
 }
 
 func hasEqualCosts(a, b *topology.Topology) bool {
-	return slices.EqualFunc(a.Pops, b.Pops, func(a, b topology.Pop) bool { return a.Price == b.Price && a.Gate == b.Gate }) &&
+	return slices.EqualFunc(a.Pops, b.Pops, func(a, b topology.Pop) bool {
+		return a.Price == b.Price && a.RequestPrice == b.RequestPrice && a.Gate == b.Gate
+	}) &&
 		slices.EqualFunc(a.Channels, b.Channels, func(a, b topology.Channel) bool { return slices.Equal(a.Renditions, b.Renditions) })
 }
 
@@ -46,13 +48,13 @@ func (t *tariff) isEnforced(kind player.Kind, pop topology.PopID) bool {
 
 // computeRungRate returns the cost of a token bucket of rung.
 func (t *tariff) computeRungRate(channel topology.ChannelID, pop topology.PopID, rung int) int64 {
-	return int64(t.Pops[pop].Price) * int64(t.Channels[channel].Renditions[rung].BucketBilledKbps)
+	return int64(t.Channels[channel].ComputeRate(&t.Pops[pop], int64(t.Channels[channel].Renditions[rung].BucketBilledKbps)))
 }
 
 // computeLowestFloor returns the least that the player of s can spend on its PoP without a grant.
 func (t *tariff) computeLowestFloor(s *sessionGrants) int64 {
 	if s.lacksBucket {
-		return int64(t.Pops[s.pop].Price) * spending.ComputeRetryKbps(&t.Channels[s.channel])
+		return int64(t.Channels[s.channel].ComputeRate(&t.Pops[s.pop], spending.ComputeRetryKbps(&t.Channels[s.channel])))
 	}
 	return t.computeRungRate(s.channel, s.pop, 0)
 }
@@ -60,7 +62,7 @@ func (t *tariff) computeLowestFloor(s *sessionGrants) int64 {
 // computeHighestFloor returns the most of a grant's rate that is reserved outside the credit: the lowest rung with its retries and
 // manifests, on the costliest PoP to which the player can fail over.
 func (t *tariff) computeHighestFloor(s *sessionGrants) int64 {
-	channel, price := &t.Channels[s.channel], t.Pops[s.pop].Price
+	channel, price, fee := &t.Channels[s.channel], t.Pops[s.pop].Price, t.Pops[s.pop].RequestPrice
 	kbps := int64(channel.Renditions[0].BucketBilledKbps)
 	if s.mayLackBucket {
 		kbps = max(kbps, spending.ComputeRetryKbps(channel))
@@ -70,8 +72,8 @@ func (t *tariff) computeHighestFloor(s *sessionGrants) int64 {
 	}
 	for _, pop := range t.Regions[s.cohort.Region()].Pops {
 		if !t.Pops[pop].Premium {
-			price = max(price, t.Pops[pop].Price)
+			price, fee = max(price, t.Pops[pop].Price), max(fee, t.Pops[pop].RequestPrice)
 		}
 	}
-	return int64(price) * kbps
+	return int64(price)*kbps + int64(channel.ComputeFeeRate(fee))
 }

@@ -5,6 +5,7 @@ import (
 	"kiwara.example/steer/internal/lab/history"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/engine"
+	"kiwara.example/steer/internal/popagent"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/telemetry"
@@ -14,9 +15,11 @@ import (
 const (
 	// tokenMemory covers every advert and arrival that can limit a grant.
 	tokenMemory = 17 * clock.Second
-	// The edges must hold minHeldShare of a PoP's free headroom, if that is minFreeCount or more.
-	minHeldShare = 0.2
-	minFreeCount = 10
+	// If a PoP's free headroom is minFreeCount or more, the edges must hold minHeldShare of it. With what its agents can still
+	// grant, they must reach minUsableShare.
+	minHeldShare   = 0.1 / 3
+	minUsableShare = 1.0 / 3
+	minFreeCount   = 10
 	// tokenSampleTime is the time before the deadline in which the edges' tokens are counted.
 	tokenSampleTime = 2 * clock.Second
 	// tokenRoundTrip is the time from the delivery of an advert until every edge has had a grant from it.
@@ -39,6 +42,8 @@ type popTokens struct {
 	byEdge         map[*cluster.Process]*tokenCounts
 	// mostHeldCount is the highest number of tokens that the edges held at once in the tokenSampleTime.
 	mostHeldCount int64
+	// mostUsableCount is the same with the tokens that the granting agent had left.
+	mostUsableCount int64
 	// advertKnownUntil is 0, or the time from which the next periodic advert is overdue. That one may have a headroom of 0.
 	advertKnownUntil clock.Millis
 }
@@ -96,8 +101,9 @@ func (o *Oracle) expectTokens(deadline clock.Millis) {
 			}
 		case *message.TokenGrants:
 			for _, grant := range payload.Grants {
-				if grant.ValidUntilMs != 0 {
-					pops[grant.Pop].recordGrant(m.To, grant.UsedLimit)
+				if grant.ValidUntilMs != 0 && m.From.GetNode() != nil {
+					availableCount := m.From.GetNode().Core().(*popagent.Agent).CountAvailableTokens(clock.Millis(payload.RequestMs), topology.PopID(grant.Pop))
+					pops[grant.Pop].recordGrant(m.To, grant.UsedLimit, availableCount)
 				}
 			}
 		}
@@ -107,9 +113,10 @@ func (o *Oracle) expectTokens(deadline clock.Millis) {
 		for id, pop := range pops {
 			freeCount := pop.lowestHeadroom - pop.arrivalCount - pop.discardedCount
 			isAdvertOverdue := pop.advertKnownUntil != 0 && pop.advertKnownUntil < deadline-tokenSampleTime+tokenRoundTrip
-			if !isAdvertOverdue && freeCount >= minFreeCount && float64(pop.mostHeldCount) < minHeldShare*float64(freeCount) {
-				o.result.AddViolation(Liveness, "at %d ms, %s has headroom for %d viewers, and the edges hold %d tokens",
-					deadline, o.topology.Pops[id].Name, freeCount, pop.mostHeldCount)
+			isShort := float64(pop.mostHeldCount) < minHeldShare*float64(freeCount) || float64(pop.mostUsableCount) < minUsableShare*float64(freeCount)
+			if !isAdvertOverdue && freeCount >= minFreeCount && isShort {
+				o.result.AddViolation(Liveness, "at %d ms, %s has headroom for %d viewers, and the edges hold %d tokens of %d usable ones",
+					deadline, o.topology.Pops[id].Name, freeCount, pop.mostHeldCount, pop.mostUsableCount)
 			}
 		}
 	})
@@ -134,7 +141,7 @@ func (p *popTokens) observeRecord(record history.Record, age clock.Millis) {
 	}
 }
 
-func (p *popTokens) recordGrant(edge *cluster.Process, usedLimit int64) {
+func (p *popTokens) recordGrant(edge *cluster.Process, usedLimit, availableCount int64) {
 	if counts := p.byEdge[edge]; counts != nil {
 		counts.limit = usedLimit
 	}
@@ -143,4 +150,5 @@ func (p *popTokens) recordGrant(edge *cluster.Process, usedLimit int64) {
 		heldCount += counts.limit - counts.used
 	}
 	p.mostHeldCount = max(p.mostHeldCount, heldCount)
+	p.mostUsableCount = max(p.mostUsableCount, heldCount+availableCount)
 }

@@ -86,15 +86,19 @@ func NewAudience(world *World, partIndex, partCount, workerCount int, tally *rep
 	layouts := world.layOutPartitions()
 	totalViewers := 0
 	earlierViewers := 0
-	for _, layout := range layouts {
-		totalViewers += layout.viewerCount
-	}
-	var selected []int
+	var included, selected []int
 	for index, layout := range layouts {
-		if (earlierViewers+layout.viewerCount/2)*partCount/totalViewers == partIndex {
+		if world.IsExcluded == nil || !world.IsExcluded(index) {
+			included = append(included, index)
+			totalViewers += layout.viewerCount
+		}
+	}
+	for _, index := range included {
+		viewerCount := layouts[index].viewerCount
+		if (earlierViewers+viewerCount/2)*partCount/totalViewers == partIndex {
 			selected = append(selected, index)
 		}
-		earlierViewers += layout.viewerCount
+		earlierViewers += viewerCount
 	}
 	a := &Audience{
 		partitions: make([]*partition, len(selected)), workerCount: min(workerCount, len(selected)),

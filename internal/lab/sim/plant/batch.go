@@ -109,11 +109,13 @@ func (p *partition) sendMessages() {
 		p.prefetchViewers(due)
 	}
 	for _, index := range due {
-		switch {
-		case !p.rescheduleReport(index) || p.viewers[index].state == statePaused:
-		case p.hasConditions:
+		if !p.rescheduleReport(index) || p.viewers[index].state == statePaused {
+			continue
+		}
+		p.balanceRequest(index)
+		if p.hasConditions {
 			p.sendClientMessage(index)
-		case !p.isCutFromEdges(index):
+		} else if !p.isCutFromEdges(index) {
 			p.buildReport(index, p.findBatch(p.sessions[index].edge).addReport(p.newSender(index)))
 		}
 	}
@@ -161,6 +163,10 @@ func (p *partition) failBatch(batch *Batch) {
 		for offset := range senders {
 			if from := &senders[offset]; !p.hasLeft(from) {
 				p.leaveEdge(from)
+				if isRefused && p.isEdgeDown(from.edge) && !p.isEdgeDown(p.sessions[from.viewer].edge) {
+					// The module's socket was reset, so this report has in fact opened a connection through the balancer.
+					p.reportOnNewConnection(from.viewer)
+				}
 				p.endJoinRequest(from, isRefused)
 			}
 		}

@@ -72,7 +72,11 @@ func (p *partition) deliverLogLines() {
 	for index := range lines {
 		line := &lines[index]
 		if s := &p.sessions[line.viewer]; s.id == line.session {
-			batch := p.findBatch(s.edge)
+			edge := s.edge
+			if p.world.balancingCount > 0 {
+				edge = p.drawBalancedEdge()
+			}
+			batch := p.findBatch(edge)
 			batch.Records = append(batch.Records, polling.Record{State: p.clients[line.viewer].state, Measurement: line.measurement, Source: polling.FromLog})
 		}
 	}

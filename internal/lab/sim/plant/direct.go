@@ -69,21 +69,6 @@ func (a ReturnAddress) ReportAtOnce() {
 	}
 }
 
-// avoidFailedEdge returns edge, or if that counts as down, a random one that does not.
-func (p *partition) avoidFailedEdge(edge uint16) uint16 {
-	isDown := p.world.IsEdgeDown
-	edges := p.world.Topology.Regions[p.region.ID].Edges
-	if isDown == nil || !isDown(edges[edge]) {
-		return edge
-	}
-	for _, other := range p.reportRandom.Perm(len(edges)) {
-		if !isDown(edges[other]) {
-			return uint16(other)
-		}
-	}
-	return edge
-}
-
 // InitialPlayer is a viewer of time 0 that has a connection to Edge.
 type InitialPlayer struct {
 	ReturnAddress

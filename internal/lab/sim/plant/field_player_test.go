@@ -230,3 +230,21 @@ func TestPlayerWithoutFailoverLeavesAFailedPathOnlyWhenDirected(t *testing.T) {
 	f.runUntil(40 * time.Second)
 	requireEqual(t, "path after a directive", f.viewer.path, 1)
 }
+
+func TestProgressTimeoutFailsOnlyARequestWithoutBytes(t *testing.T) {
+	const timeout = "player: {progress_timeout: 2s}\n"
+	const slowAt10s = `events: [{at: 10s, type: access, cohorts: "*/*/*", factor: 0.22}]`
+	for text, expectedPath := range map[string]uint16{downAt10s: 0, timeout + downAt10s: 1, timeout + slowAt10s: 0} {
+		for _, policy := range []string{"", "\npolicy: {name: static, parameters: {top_kbps: 3000}}"} {
+			f := newFieldViewer(t, standardOnly+"integrations: [commercial]", text+policy)
+			f.runUntil(13 * time.Second)
+			requireEqual(t, "path with "+text+policy, f.viewer.path, expectedPath)
+		}
+	}
+	passive := newFieldViewer(t, passiveOnly+"integrations: [commercial]", timeout+downAt10s)
+	passive.runUntil(13 * time.Second)
+	requireEqual(t, "path of a passive player", passive.viewer.path, 0)
+	standard := newFieldViewer(t, standardOnly+"integrations: [commercial]", timeout+`events: [{at: 10s, type: pop_down, pops: "*"}]`)
+	standard.runUntil(15900 * time.Millisecond)
+	requireEqual(t, "path before the second timeout", standard.viewer.path, 1)
+}

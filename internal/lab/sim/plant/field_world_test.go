@@ -85,7 +85,7 @@ func TestCommercialPopDeclaresHeadroomAndMetersLate(t *testing.T) {
 	requireBetween(t, "metered seconds", float64(last.CumulativeBytes)/375_000, 18, 22)
 	adverts := f.listRecords(history.TypeAdvert)
 	requireEqual(t, "adverts", len(adverts), 1)
-	requireEqual(t, "headroom", adverts[0].Headroom, 25)
+	requireEqual(t, "headroom", [2]int64{adverts[0].Headroom, *adverts[0].HeadroomKbps}, [2]int64{112_500 / 365, 112_500})
 }
 
 func TestHistoryHasTheOffersInForce(t *testing.T) {

@@ -104,6 +104,31 @@ func (p *partition) selectServedRung(index int32, rung int) (int, bool) {
 	return rung, true
 }
 
+// awaitPayment reports whether the gate holds the request of the viewer at index, because no edge has paid for its PoP. It repeats the
+// request in the next step, or fails it at the player's timeout.
+func (p *partition) awaitPayment(index int32) bool {
+	v := &p.viewers[index]
+	c := &p.clients[index]
+	if !v.isPathNew || !c.state.IsUnpaidAt(p.world.Topology, p.region.Paths[v.path].Pop) {
+		c.heldStepCount = 0
+		return false
+	}
+	if c.heldStepCount == 0 {
+		c.renewalStep = p.step
+	}
+	c.heldStepCount++
+	if c.heldStepCount > p.getIdleTimeoutSteps(index) {
+		c.heldStepCount = 0
+		p.failRequest(index, v.path)
+		return true
+	}
+	if v.kind == player.Passive {
+		p.requestRenewal(index)
+	}
+	p.scheduleRequest(index, p.step+1)
+	return true
+}
+
 // requestRenewal makes the gate ask an edge for the grant of the viewer at index, if that is due.
 func (p *partition) requestRenewal(index int32) {
 	c := &p.clients[index]
@@ -126,7 +151,7 @@ func (p *partition) chargeAtGate(index, bytes int32) clock.Millis {
 		grantedRung := p.getEnforcedGrant(index).RungAt(p.ladder, p.getUnixTime())
 		delay = bucket.GetDelay(p.channel, p.channel.Renditions[grantedRung].BucketKbps)
 	}
-	if delay < clock.Millis(p.timeoutSteps)*StepMs && !p.isOffline(index) {
+	if delay < clock.Millis(p.getIdleTimeoutSteps(index))*StepMs && !p.isOffline(index) {
 		bucket.TakeBytes(int64(bytes))
 	}
 	return delay

@@ -2,11 +2,14 @@ package plant
 
 import (
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/player"
 )
 
 // ViewerState is the hidden state of one playing or stalled viewer. It serves analysis, and no role reads it.
 type ViewerState struct {
-	Region topology.RegionID
+	Session uint64
+	Kind    player.Kind
+	Region  topology.RegionID
 	// Cohort is a cohort index of the region.
 	Cohort int
 	// Pop is topology.NoPop for a joiner without a path.
@@ -25,7 +28,7 @@ func (p *Plant) VisitViewers(visit func(ViewerState)) {
 				continue
 			}
 			state := ViewerState{
-				Region: part.region.ID, Cohort: int(v.cohort), Pop: topology.NoPop, AccessKbps: float64(v.accessKbps),
+				Session: part.sessions[index].id, Kind: v.kind, Region: part.region.ID, Cohort: int(v.cohort), Pop: topology.NoPop, AccessKbps: float64(v.accessKbps),
 				BitrateKbps: uint32(v.bitrateKbps), CeilingKbps: v.ceilingKbps, IsStalled: v.state == stateStalled,
 			}
 			if v.path != noPath {

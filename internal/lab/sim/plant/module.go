@@ -3,6 +3,7 @@ package plant
 import (
 	"math"
 
+	"kiwara.example/steer/internal/lab/sim/scenario"
 	"kiwara.example/steer/internal/protocol/player"
 )
 
@@ -10,6 +11,8 @@ import (
 const (
 	// troubleIntervalSteps is the least time between two reports of trouble.
 	troubleIntervalSteps = 5
+	// handshakeRTTCount is the number of round trips from a redirection to the report at the next edge.
+	handshakeRTTCount = 2
 	// lowBufferSteps is the buffer level below which the module plays slowly.
 	lowBufferSteps = 40
 	// slowPlaybackMarginSteps is the hysteresis of slow playback.
@@ -96,5 +99,15 @@ func (p *partition) reportTrouble(index int32) {
 	if step := max(p.step, c.nextTroubleStep); step < p.sessions[index].reportStep {
 		p.scheduleReport(index, step)
 		c.nextTroubleStep = step + troubleIntervalSteps
+	}
+}
+
+// reportOnNewConnection makes a module whose socket has been redirected report as soon as it has reached another edge.
+func (p *partition) reportOnNewConnection(index int32) {
+	if !p.hasConditions || !p.clients[index].hasSocket || p.viewers[index].path == noPath {
+		return
+	}
+	if step := p.step + 1 + int32(handshakeRTTCount*p.conditions.ControlRTT/scenario.Step); step < p.sessions[index].reportStep {
+		p.scheduleReport(index, step)
 	}
 }

@@ -25,13 +25,19 @@ type sharedPlaylists struct {
 	requests map[PlaylistRequest]bool
 }
 
+// hasSharedPlaylist reports whether the viewer at index gets the playlists of a group on its path.
+func (p *partition) hasSharedPlaylist(index int32) bool {
+	v := &p.viewers[index]
+	return v.kind != player.Module && !p.isStatic && p.playlists.logs != nil && p.world.Topology.Pops[p.region.Paths[v.path].Pop].HasSharedPlaylists
+}
+
 // findListedRung returns the highest rung that the playlist of the viewer at index lists for its next segment. A player that is
 // short of buffer is that much further behind the live edge, and so gets an older decision.
 func (p *partition) findListedRung(index int32) int {
 	v := &p.viewers[index]
 	t := p.world.Topology
 	pop := p.region.Paths[v.path].Pop
-	if !t.Pops[pop].HasSharedPlaylists || v.kind == player.Module || p.isStatic || p.playlists.logs == nil {
+	if !p.hasSharedPlaylist(index) {
 		return len(p.ladder) - 1
 	}
 	id := group.Assign(t, p.sessions[index].cohort, p.sessions[index].id)

@@ -10,9 +10,12 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// requestsPerSegment is the requests that a PoP bills for each attempt at a segment: video, audio, and the playlist of each.
+const requestsPerSegment = 4
+
 // Usage is what players did on one PoP in one step.
 type Usage struct {
-	Bytes int64
+	Bytes, RequestCount int64
 	// Arrivals are those of this step in the ideal world. With conditions they are 10 s old, so that their bitrate is known.
 	Arrivals []Arrivals
 	// ViewerCount and KbpsSum describe the viewers that are on the PoP.
@@ -21,6 +24,7 @@ type Usage struct {
 
 func (u *Usage) add(other Usage) {
 	u.Bytes += other.Bytes
+	u.RequestCount += other.RequestCount
 	u.ViewerCount += other.ViewerCount
 	u.KbpsSum += other.KbpsSum
 	for _, arrivals := range other.Arrivals {
@@ -48,6 +52,7 @@ type Pop struct {
 	viewerCount, kbpsSum int64
 	// sentBytes is the total so far, closedBytes that of the closed seconds, and lastSecondBytes that of the last of them.
 	sentBytes, closedBytes, lastSecondBytes int64
+	requestCount                            int64
 	billed                                  money.Micros
 	reporter                                popReporter
 	offers                                  offerSchedule
@@ -61,6 +66,7 @@ func NewPop(world *World, id topology.PopID, sink history.Sink) *Pop {
 // RecordUsage meters the bytes of usage and records its arrivals. The viewers of usage replace the PoP's.
 func (p *Pop) RecordUsage(usage Usage) {
 	p.sentBytes += usage.Bytes
+	p.requestCount += usage.RequestCount
 	p.viewerCount = usage.ViewerCount
 	p.kbpsSum = usage.KbpsSum
 	for _, arrivals := range usage.Arrivals {
@@ -84,7 +90,7 @@ func (p *Pop) CloseSecond(second int, tally *report.Tally) {
 	pop := &p.world.Topology.Pops[p.id]
 	p.lastSecondBytes = p.sentBytes - p.closedBytes
 	p.closedBytes = p.sentBytes
-	delivery := report.Delivery{Bytes: p.lastSecondBytes, Micros: pop.Price.CostOf(p.addOverhead(p.sentBytes)) - p.billed}
+	delivery := report.Delivery{Bytes: p.lastSecondBytes, Micros: pop.Price.CostOf(p.addOverhead(p.sentBytes)) + pop.RequestPrice.CostOf(p.requestCount) - p.billed}
 	if pop.Premium {
 		delivery.PremiumBytes = delivery.Bytes
 	}

@@ -42,18 +42,6 @@ func (p *partition) newSession(cohort uint16) session {
 	}
 }
 
-// selectFirstEdge returns the edge of a new session. All edges are equally likely over the region, but a partition, like
-// a relay, uses only about relayEdgeCount consecutive ones: its batches would otherwise shrink as the region grows.
-func (p *partition) selectFirstEdge() uint16 {
-	const relayEdgeCount = 8
-	edgeCount := len(p.outgoing)
-	if edgeCount <= relayEdgeCount {
-		return uint16(p.reportRandom.IntN(edgeCount))
-	}
-	first := (p.rank*edgeCount + p.reportRandom.IntN(edgeCount)) / p.partitionCount
-	return uint16((first + p.reportRandom.IntN(relayEdgeCount)) % edgeCount)
-}
-
 func (p *partition) scheduleReport(index, step int32) {
 	p.sessions[index].reportStep = p.reportTimers.schedule(step, index)
 }
@@ -149,14 +137,6 @@ func (p *partition) measureClient(index int32, report *player.Report) {
 	}
 }
 
-// leaveEdge moves the session to a random peer if it still uses the edge of from.
-func (p *partition) leaveEdge(from *sender) {
-	s := &p.sessions[from.viewer]
-	if edgeCount := len(p.outgoing); s.edge == from.edge && edgeCount > 1 {
-		s.edge = p.avoidFailedEdge(uint16((int(from.edge) + 1 + p.reportRandom.IntN(edgeCount-1)) % edgeCount))
-	}
-}
-
 // endJoinRequest follows the reply to a message, or its failure, and does nothing unless a joiner sent it. If canResend
 // is set, the region's load balancer passes a request that an edge has refused or declined on to another edge. It does
 // so once per report, in the next step.
@@ -235,6 +215,7 @@ func (p *partition) takeDirective(from *sender, directive *player.Directive) {
 	}
 	if directive.RedirectToPeer {
 		p.leaveEdge(from)
+		p.reportOnNewConnection(index)
 	}
 	p.endJoinRequest(from, true)
 }

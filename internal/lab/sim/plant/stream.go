@@ -44,9 +44,13 @@ func (p *partition) computeSegmentBytes(index int32) int32 {
 	if !p.hasConditions {
 		return nominalBytes
 	}
+	return int32(float64(nominalBytes)*p.getSizeFactor(index)) + p.audioBytes
+}
+
+// getSizeFactor returns the size of the segment that the viewer at index requests, relative to its nominal size.
+func (p *partition) getSizeFactor(index int32) float64 {
 	factors := p.world.segmentFactors
-	factor := factors[min(max(0, int(p.clients[index].segment)), len(factors)-1)]
-	return int32(float64(nominalBytes)*float64(factor)) + p.audioBytes
+	return float64(factors[min(max(0, int(p.clients[index].segment)), len(factors)-1)])
 }
 
 func (p *partition) convertToSegmentBytes(kbps int) int32 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/sim/report"
 	"kiwara.example/steer/internal/lab/sim/scenario"
@@ -70,12 +71,18 @@ type World struct {
 	Regions []Region
 	// PartitionSize, unless 0, replaces the usual number of viewers in a partition. Results depend on it as on the seed.
 	PartitionSize int
+	// IsExcluded, unless nil, names the partitions, by index, that the processes of another transport simulate.
+	IsExcluded func(index int) bool
 	// SessionPrefix, unless 0, is the first 16 bits of each session's identifier.
 	SessionPrefix uint16
 	// IsEdgeDown, unless nil, names the edges to which the load balancer sends no new connection.
 	IsEdgeDown func(topology.NodeID) bool
 
 	conditions *scenario.Conditions
+	// balancingCount is the number of calls of Plant.BalanceRequests that are not undone.
+	balancingCount int
+	// isSteered is settings.Settings.IsSteered under the first steering.mode.
+	isSteered func(session uint64) bool
 	// segmentFactors is indexed by segment number.
 	segmentFactors []float32
 }
@@ -146,6 +153,7 @@ type CohortEvent struct {
 // NewWorld draws the hidden state of the valid scenario s. topo indexes a deployment that s.BuildDeployment returned.
 func NewWorld(s *scenario.Scenario, topo *topology.Topology) *World {
 	w := &World{Scenario: s, Topology: topo, conditions: s.GetConditions(), segmentFactors: drawSegmentFactors(s)}
+	w.isSteered = settings.NewInitial(topo.Deployment).IsSteered
 	for index, pop := range s.ListPops() {
 		w.Pops = append(w.Pops, w.drawPop(index, pop))
 	}

@@ -33,7 +33,11 @@ type directLink struct {
 }
 
 func (p *playerProcess) openEdgeLink(ctx context.Context, world *plant.World) (_ edgeLink, err error) {
-	if !p.Direct {
+	p.waitUntil(ctx, connectFrom, nil)
+	if p.Scenario.Player.LoadBalancer {
+		world.IsEdgeDown = startHealthChecks(ctx, world.Topology, p.audience)
+	}
+	if !p.HasConnections() {
 		return newEdgeClient(p.Options, world.Topology)
 	}
 	l := &directLink{}
@@ -44,10 +48,6 @@ func (p *playerProcess) openEdgeLink(ctx context.Context, world *plant.World) (_
 	})
 	if err != nil {
 		return nil, err
-	}
-	p.waitUntil(ctx, connectFrom, nil)
-	if p.Scenario.Player.LoadBalancer {
-		world.IsEdgeDown = l.client.StartHealthChecks(p.audience)
 	}
 	l.client.Connect(p.audience, time.Until(p.Origin.Add(connectUntil.Duration())))
 	return l, nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/lab/direct"
 	"kiwara.example/steer/internal/lab/sim/plant"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -35,12 +34,8 @@ type playerProcess struct {
 // result. It fails if it loses a PoP process, because the bill would then be incomplete.
 func RunPlayers(ctx context.Context, options Options) error {
 	world := options.buildWorld()
-	if options.Direct {
-		world.PartitionSize = direct.PartitionSize
-		world.SessionPrefix = uint16(options.Index + 1)
-	}
 	p := &playerProcess{Options: &options, shares: make([]int32, len(world.Pops))}
-	p.audience = plant.NewAudience(world, options.Index, options.PlayerProcessCount, 1, &p.result.Tally)
+	p.audience = options.newAudience(world, &p.result.Tally)
 	linkContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var err error

@@ -24,13 +24,17 @@ const (
 	viewersPerProcess = 500_000
 	// fieldViewersPerProcess is lower because a player under conditions costs several times as much.
 	fieldViewersPerProcess = 100_000
-	popsPerProcess         = 100
+	// packedShareViewersPerProcess is lower still, because direct players need many edges, and each gets a request in each step.
+	packedShareViewersPerProcess = 50_000
+	popsPerProcess               = 100
 )
 
 // Transport says how the players reach the edges. The zero value means packed batches.
 type Transport struct {
 	// Direct gives each player its own connection. The scenario must have conditions.
 	Direct bool `json:"direct,omitempty"`
+	// PackedShare of the viewers use packed batches in spite of Direct. It is at least 0, and below 1.
+	PackedShare float64 `json:"packed_share,omitempty"`
 	// AlwaysTLS means that the edges serve TLS to direct players also on a loopback address.
 	AlwaysTLS bool `json:"always_tls,omitempty"`
 	// Unbatched puts only one report in each packed batch, to measure what batching saves.
@@ -76,7 +80,7 @@ func (s *Status) Add(other Status) {
 	s.WindowBill += other.WindowBill
 }
 
-// SuggestProcessCounts returns numbers of processes at which each needs well under one core.
+// SuggestProcessCounts returns numbers of processes at which each needs well under one core. They leave out CountPackedProcesses.
 func (t Transport) SuggestProcessCounts(s *scenario.Scenario) (playerProcessCount, popProcessCount int) {
 	popCount := s.Topology.Regions * s.Topology.CountPopsPerRegion()
 	viewerCount := viewersPerProcess
@@ -85,7 +89,39 @@ func (t Transport) SuggestProcessCounts(s *scenario.Scenario) (playerProcessCoun
 	} else if s.Conditions != nil {
 		viewerCount = fieldViewersPerProcess
 	}
-	return max(2, numeric.DivideRoundingUp(s.Audience.PeakViewers, viewerCount)), max(2, popCount/popsPerProcess)
+	return max(2, numeric.DivideRoundingUp(s.Audience.PeakViewers-t.CountPackedViewers(s), viewerCount)), max(2, popCount/popsPerProcess)
+}
+
+// CountPackedViewers returns the PackedShare of the peak audience.
+func (t Transport) CountPackedViewers(s *scenario.Scenario) int {
+	return int(t.PackedShare * float64(s.Audience.PeakViewers))
+}
+
+// CountPackedProcesses returns the number of player processes for the PackedShare. They have the lowest indexes.
+func (t Transport) CountPackedProcesses(s *scenario.Scenario) int {
+	return numeric.DivideRoundingUp(t.CountPackedViewers(s), packedShareViewersPerProcess)
+}
+
+// HasConnections reports whether the players of this player process each have their own connection.
+func (o *Options) HasConnections() bool {
+	return o.Direct && o.Index >= o.CountPackedProcesses(o.Scenario)
+}
+
+// newAudience returns the players of this process. The packed partitions are spread evenly over the regions.
+func (o *Options) newAudience(world *plant.World, tally *report.Tally) *plant.Audience {
+	if o.Direct {
+		world.PartitionSize = direct.PartitionSize
+		world.SessionPrefix = uint16(o.Index + 1)
+	}
+	packedCount := o.CountPackedProcesses(o.Scenario)
+	isPacked := o.Index < packedCount
+	world.IsExcluded = func(index int) bool {
+		return isPacked == (int(float64(index+1)*o.PackedShare) == int(float64(index)*o.PackedShare))
+	}
+	if isPacked {
+		return plant.NewAudience(world, o.Index, packedCount, 1, tally)
+	}
+	return plant.NewAudience(world, o.Index-packedCount, o.PlayerProcessCount-packedCount, 1, tally)
 }
 
 func (o *Options) buildWorld() *plant.World {

@@ -199,6 +199,33 @@ func TestPlayersFailWithoutTheirPopProcess(t *testing.T) {
 	}
 }
 
+func TestPackedShareSplitsTheAudienceOfEachRegion(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse("test.yaml", []byte("conditions: {preset: field}\ntopology: {regions: 2}\naudience: {peak_viewers: 150000}"))
+	require.NoError(t, err)
+	options := Options{Scenario: s, Deployment: s.BuildDeployment(time.Time{}), Transport: Transport{Direct: true, PackedShare: 0.9}}
+	options.PlayerProcessCount = options.CountPackedProcesses(s) + 1
+	var connectedCount, totalCount int64
+	for options.Index = range options.PlayerProcessCount {
+		world := options.buildWorld()
+		audience := options.newAudience(world, &report.Tally{})
+		var viewerCount int64
+		for pop := range topology.PopID(len(world.Pops)) {
+			viewerCount += audience.SumUsage(pop).ViewerCount
+		}
+		totalCount += viewerCount
+		if options.HasConnections() {
+			connectedCount += viewerCount
+			if regionCount := len(audience.ListRegions()); regionCount != 2 {
+				t.Errorf("the direct players are in %d regions, expected 2", regionCount)
+			}
+		}
+	}
+	if totalCount < 147_000 || totalCount > 153_000 || connectedCount < 13_000 || connectedCount > 17_000 {
+		t.Errorf("%d of %d viewers have connections, expected about 15,000 of 150,000", connectedCount, totalCount)
+	}
+}
+
 func TestPopProcessesShareTheLargestRegionsAndNoneIsIdle(t *testing.T) {
 	s := scenario.Default()
 	options := Options{Scenario: s, Deployment: s.BuildDeployment(time.Time{})}

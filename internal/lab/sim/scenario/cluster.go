@@ -35,6 +35,10 @@ type Cluster struct {
 	Shards   int `yaml:"shards,omitempty"`
 	// Sites are the failure domains. The nodes of each role are assigned to them in turn.
 	Sites []string `yaml:"sites,omitempty,flow"`
+	// HasStandbyEdges makes each edge also serve the region before its first one. That region's load balancer uses it only while
+	// all edges of the region are down. It is off because it doubles the batches; turn it on if a region's edges can fail together.
+	// See journal/site-in-outage.md.
+	HasStandbyEdges bool `yaml:"standby_edges,omitempty"`
 	// CPUTimeFactors charges that multiple of a role's real CPU time to virtual time, which shows the rounds that outlast a
 	// timeout. It is off because a seed then no longer reproduces a run; turn it on to test scale. See journal/cpu-time.md.
 	CPUTimeFactors map[config.Role]float64 `yaml:"cpu_time_factors,omitempty,flow"`
@@ -86,7 +90,22 @@ func (s *Scenario) buildNodes(cluster Cluster) []config.Node {
 		}
 		all = append(all, nodes...)
 	}
+	if cluster.HasStandbyEdges {
+		s.addStandbyRegions(all)
+	}
 	return all
+}
+
+func (s *Scenario) addStandbyRegions(nodes []config.Node) {
+	for index := range nodes {
+		node := &nodes[index]
+		for region := range s.Topology.Regions {
+			isNext := len(node.Regions) > 0 && node.Regions[0] == FormatRegion((region+1)%s.Topology.Regions)
+			if isNext && !slices.Contains(node.Regions, FormatRegion(region)) {
+				node.Regions = append(node.Regions, FormatRegion(region))
+			}
+		}
+	}
 }
 
 // shuffleWithinSites permutes the duties of each site's nodes. The sites are assigned alike, so a fault that hits the

@@ -96,6 +96,8 @@ type Conditions struct {
 	SharedPlaylists bool `yaml:"shared_playlists,omitempty"`
 	// DisableAdvertFields makes managed PoPs advertise as basic ones do.
 	DisableAdvertFields bool `yaml:"disable_advert_fields,omitempty"`
+	// DisableDeclaredKbps makes commercial PoPs declare only a count, at reference_kbps.
+	DisableDeclaredKbps bool `yaml:"disable_declared_kbps,omitempty"`
 }
 
 // NewFieldConditions returns the values of PresetField.

@@ -64,10 +64,11 @@ type Provider struct {
 	Tier          config.Tier `yaml:"tier"`
 	PopsPerRegion int         `yaml:"pops_per_region"`
 	// CapacityRatio is the capacity in a region divided by (the region's peak viewers x ReferenceKbps).
-	CapacityRatio float64       `yaml:"capacity_ratio"`
-	PricePerGB    float64       `yaml:"price_per_gb"`
-	RTT           time.Duration `yaml:"rtt"`
-	PeeringSigma  float64       `yaml:"peering_sigma"`
+	CapacityRatio float64         `yaml:"capacity_ratio"`
+	PricePerGB    float64         `yaml:"price_per_gb"`
+	RTT           time.Duration   `yaml:"rtt"`
+	PeeringSigma  float64         `yaml:"peering_sigma"`
+	Contract      config.Contract `yaml:"contract,omitempty"`
 }
 
 // DeviceClass is a kind of device with its share of the audience.
@@ -84,6 +85,8 @@ type Player struct {
 	MaxBuffer       time.Duration `yaml:"max_buffer"`
 	RequestTimeout  time.Duration `yaml:"request_timeout"`
 	ReportInterval  time.Duration `yaml:"report_interval"`
+	// ProgressTimeout, unless it is 0, fails a request of a standard player that has received no byte for this time.
+	ProgressTimeout time.Duration `yaml:"progress_timeout,omitempty"`
 	// TraceDirectory is relative to the scenario file. Load makes it absolute.
 	TraceDirectory string `yaml:"trace_directory,omitempty"`
 	// LoadBalancer passes a join that an edge refuses or declines on to a peer, which cuts the stalls of an edge's
@@ -144,9 +147,9 @@ func Default() *Scenario {
 			Regions: 20, RegionSkew: 1, ISPsPerRegion: 100, ISPSkew: 1, ReferenceKbps: 4500,
 			RemoteRTT: 30 * time.Millisecond, RemoteThroughputFactor: 0.7, RampLimit: 0.25,
 			Providers: []Provider{
-				{"alpha", config.TierStandard, 3, 0.60, 0.002, 25 * time.Millisecond, 0.4},
-				{"bravo", config.TierStandard, 3, 0.55, 0.002, 30 * time.Millisecond, 0.4},
-				{"cobalt", config.TierPremium, 1, 0.35, 0.008, 15 * time.Millisecond, 0.1},
+				{"alpha", config.TierStandard, 3, 0.60, 0.002, 25 * time.Millisecond, 0.4, config.Contract{}},
+				{"bravo", config.TierStandard, 3, 0.55, 0.002, 30 * time.Millisecond, 0.4, config.Contract{}},
+				{"cobalt", config.TierPremium, 1, 0.35, 0.008, 15 * time.Millisecond, 0.1, config.Contract{}},
 			},
 			DeviceClasses: []DeviceClass{
 				{"tv", 0.40, 7800, 30000}, {"desktop", 0.15, 6000, 25000},

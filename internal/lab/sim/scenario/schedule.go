@@ -121,9 +121,35 @@ type Fault struct {
 	Targets []Target      `yaml:"targets,flow"`
 	Disk    Disk          `yaml:"disk,omitempty"`
 	// From limits a partition to the links between the targets and these roles.
-	From   []config.Role `yaml:"from,omitempty,flow"`
-	Offset time.Duration `yaml:"offset,omitempty"`
+	From []config.Role `yaml:"from,omitempty,flow"`
+	// Direction limits a partition to the targets' outgoing or incoming messages.
+	Direction Direction     `yaml:"direction,omitempty"`
+	Offset    time.Duration `yaml:"offset,omitempty"`
+	// A fault with a RepeatCount occurs that many times, one in each period of Every.
+	Every       time.Duration `yaml:"every,omitempty"`
+	RepeatCount int           `yaml:"times,omitempty"`
 }
+
+// ListStartTimes returns the start of each occurrence of f.
+func (f *Fault) ListStartTimes() []time.Duration {
+	startTimes := make([]time.Duration, max(f.RepeatCount, 1))
+	for index := range startTimes {
+		startTimes[index] = f.At + time.Duration(index)*f.Every
+	}
+	return startTimes
+}
+
+// Direction is that of the messages that a partition drops. The empty string means both.
+type Direction string
+
+// The directions, as seen from a fault's targets.
+const (
+	DirectionOutgoing Direction = "outgoing"
+	DirectionIncoming Direction = "incoming"
+)
+
+// UnmarshalText ignores letter case.
+func (d *Direction) UnmarshalText(text []byte) error { return yamlfile.DecodeKeyword(d, text) }
 
 // Target selects processes of one role: Count of them by the seed, or the leader.
 type Target struct {
@@ -133,6 +159,8 @@ type Target struct {
 	Leader bool `yaml:"leader,omitempty"`
 	// Site limits Count to the processes of one site.
 	Site string `yaml:"site,omitempty"`
+	// Region limits Count to the edges of one region.
+	Region string `yaml:"region,omitempty"`
 	// Shard, unless it is nil, limits Count to the controllers that replicate the shard with this index.
 	Shard *int `yaml:"shard,omitempty"`
 }

@@ -16,6 +16,7 @@ func (s *Scenario) SelectTargets(faultIndex int, t *topology.Topology, findLeade
 	for _, target := range s.Faults[faultIndex].Targets {
 		candidates := slices.DeleteFunc(slices.Clone(t.ListNodes(target.Role)), func(id topology.NodeID) bool {
 			return target.Site != "" && t.FindNode(id).Site != target.Site ||
+				target.Region != "" && !s.IsOwnEdge(t, id, target.Region) ||
 				target.Shard != nil && !slices.Contains(t.Shards[*target.Shard].Replicas, id)
 		})
 		switch {
@@ -29,6 +30,12 @@ func (s *Scenario) SelectTargets(faultIndex int, t *topology.Topology, findLeade
 	}
 	slices.Sort(selected)
 	return slices.Compact(selected)
+}
+
+// IsOwnEdge reports whether edge serves region other than as a standby.
+func (s *Scenario) IsOwnEdge(t *topology.Topology, edge topology.NodeID, region string) bool {
+	index := slices.Index(t.FindNode(edge).Regions, region)
+	return index == 0 || index > 0 && !s.Cluster.HasStandbyEdges
 }
 
 // ListCutPeers returns the nodes that a partition separates from its targets.

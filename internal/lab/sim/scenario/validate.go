@@ -48,6 +48,7 @@ func (s *Scenario) Validate() error {
 	v.validateConditions()
 	// The remaining checks enumerate the topology.
 	if v.Err() == nil {
+		v.validateContracts()
 		v.validateCluster()
 		v.validateEvents()
 		v.validateFaults()
@@ -105,6 +106,14 @@ func (v *validator) validateTopology() {
 	}
 }
 
+func (v *validator) validateContracts() {
+	var deployment config.Deployment
+	for _, provider := range v.Topology.Providers {
+		deployment.Providers = append(deployment.Providers, config.Provider{PricePerGB: provider.PricePerGB, Contract: provider.Contract})
+	}
+	deployment.ValidateContracts(&v.Validator, "topology")
+}
+
 func (v *validator) validateProviders() {
 	if !v.requireLength("topology.providers", len(v.Topology.Providers), 1, 16) {
 		return
@@ -153,6 +162,7 @@ func (v *validator) validatePlayer() {
 	v.requireMultiple("player.segment_duration", player.SegmentDuration, Step, Step, 30*time.Second)
 	v.requireMultiple("player.max_buffer", player.MaxBuffer, Step, player.SegmentDuration, 2*time.Minute)
 	v.requireMultiple("player.request_timeout", player.RequestTimeout, Step, Step, time.Minute-RetryDelay)
+	v.requireMultiple("player.progress_timeout", player.ProgressTimeout, Step, 0, player.RequestTimeout)
 	v.requireMultiple("player.report_interval", player.ReportInterval, Step, Step, 10*time.Second)
 }
 

@@ -126,6 +126,15 @@ func (v *validator) validateFaults() {
 		v.Require(slices.Contains([]Disk{"", DiskKeep, DiskEmpty, DiskOld}, fault.Disk), prefix+"disk", "%q is not one of keep, empty, old", fault.Disk)
 		v.Require(fault.Disk == "" || fault.Type == FaultKill, prefix+"disk", "is valid only for type kill")
 		v.Require(len(fault.From) == 0 || fault.Type == FaultPartition, prefix+"from", "is valid only for type partition")
+		v.Require(slices.Contains([]Direction{"", DirectionOutgoing, DirectionIncoming}, fault.Direction), prefix+"direction",
+			"%q is not one of outgoing, incoming", fault.Direction)
+		v.Require(fault.Direction == "" || fault.Type == FaultPartition, prefix+"direction", "is valid only for type partition")
+		if fault.Every != 0 || fault.RepeatCount != 0 {
+			requireRange(v, prefix+"times", fault.RepeatCount, 2, maxListLength)
+			v.Require(fault.For > 0 && fault.For < fault.Every && fault.Every <= maxDuration, prefix+"every",
+				"%v must exceed for, which is required and is %v, and be at most %v", fault.Every, fault.For, maxDuration)
+			v.Require(fault.Disk != DiskOld, prefix+"disk", "old cannot be combined with every")
+		}
 		v.Require((fault.Offset != 0) == (fault.Type == FaultClockSkew), prefix+"offset", "is required for type clock_skew, and invalid for other types")
 		for roleIndex, role := range fault.From {
 			v.requireRole(fmt.Sprintf("%sfrom[%d]", prefix, roleIndex), role)
@@ -151,6 +160,15 @@ func (v *validator) validateTarget(prefix string, target Target) {
 		v.Require(!target.Leader, prefix+"site", "site cannot be combined with leader")
 		v.Require(index >= 0 && index < nodeCount, prefix+"site", "no node with role %s is in site %q; the sites are %v", target.Role, target.Site, cluster.Sites)
 		nodeCount = numeric.DivideRoundingUp(nodeCount-index, max(1, len(cluster.Sites)))
+	}
+	if target.Region != "" {
+		v.Require(target.Role == config.RoleEdge && target.Site == "" && target.Count == CountAll, prefix+"region",
+			"region needs role edge and count all, and cannot be combined with site")
+		isKnown := false
+		for index := range v.Topology.Regions {
+			isKnown = isKnown || FormatRegion(index) == target.Region
+		}
+		v.Require(isKnown, prefix+"region", "%q is not one of %s to %s", target.Region, FormatRegion(0), FormatRegion(v.Topology.Regions-1))
 	}
 	if target.Shard != nil {
 		v.Require(target.Role == config.RoleController && !target.Leader && target.Site == "", prefix+"shard",

@@ -142,18 +142,22 @@ func TestNoLeadershipIsTransferredWhileTelemetryReturns(t *testing.T) {
 	}
 }
 
-// scheduleNodeChange commits, at the time at, a version of the settings whose nodes result from change.
-func (s *system) scheduleNodeChange(at clock.Millis, change func([]config.Node) []config.Node) {
+// scheduleChange commits, at the time at, a version of the settings with change applied.
+func (s *system) scheduleChange(at clock.Millis, change func(*config.Deployment)) {
 	s.Cluster.Schedule(at, func() {
 		s.Cluster.FindLeader(config.RoleLedger, 0).Submit(cluster.CallFunc(func(now clock.Millis, n *node.Node) {
-			draft, err := settings.NewDraft(n.Settings(), now, "test", "change of nodes")
+			draft, err := settings.NewDraft(n.Settings(), now, "test", "change of the deployment")
 			require.NoError(s.t, err)
-			draft.Deployment.Nodes = change(draft.Deployment.Nodes)
+			change(draft.Deployment)
 			encoded, _, err := draft.Build()
 			require.NoError(s.t, err)
 			require.NoError(s.t, n.Core().(*ledger.Ledger).ProposeSettings(now, encoded))
 		}))
 	})
+}
+
+func (s *system) scheduleNodeChange(at clock.Millis, change func([]config.Node) []config.Node) {
+	s.scheduleChange(at, func(d *config.Deployment) { d.Nodes = change(d.Nodes) })
 }
 
 func TestAddedAggregatorTakesItsShareAndRemovedOneIsReplaced(t *testing.T) {

@@ -1,8 +1,6 @@
 package systemtest
 
 import (
-	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +8,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/history"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/report"
@@ -61,21 +60,33 @@ func TestPredictivePolicyHasAQuarterOfTheStallsOfNoSteering(t *testing.T) {
 
 func TestPricingTheLossOfAProviderHalvesTheStallsOfBothBaselines(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkHalfTheStallsOfBothBaselines(t, newFieldIncident(scenario.Event{Type: scenario.EventPopDown, Pops: "alpha-*"})))
-}
-
-func checkHalfTheStallsOfBothBaselines(t *testing.T, s *scenario.Scenario) (violation error) {
-	t.Helper()
+	s := newFieldIncident(scenario.Event{Type: scenario.EventPopDown, Pops: "alpha-*"})
+	s.Conditions.DisableDeclaredKbps = true
 	predictive := runPolicy(t, s, "mpc")
 	for _, name := range []string{"reactive", "bandit"} {
 		if baseline := runPolicy(t, s, name); predictive.StallRatio > baseline.StallRatio/2 || predictive.QoE < baseline.QoE {
-			violation = errors.Join(violation, fmt.Errorf("mpc:\n%s%s:\n%s", predictive.FormatSummary(), name, baseline.FormatSummary()))
+			t.Errorf("mpc:\n%s%s:\n%s", predictive.FormatSummary(), name, baseline.FormatSummary())
 		}
 	}
-	return violation
 }
 
-func TestPredictivePolicyHalvesTheStallsOfBothBaselinesInTheIdealWorld(t *testing.T) {
+// admissionCounter is a history.Sink that sums each PoP's arrivals in the 10 s from startMs, and keeps its last earlier advert.
+type admissionCounter struct {
+	startMs                  int64
+	arrivalCounts, headrooms map[string]int64
+}
+
+func (c *admissionCounter) Append(record history.Record) {
+	switch {
+	case record.Type == history.TypeAdvert && record.TimeMs < c.startMs:
+		c.headrooms[record.Pop] = record.Headroom
+	case record.Type == history.TypeArrivals && record.TimeMs >= c.startMs && record.TimeMs < c.startMs+10_000:
+		c.arrivalCounts[record.Pop] += record.Count
+	}
+}
+
+// An idle PoP that advertises only a count assumes a typical bitrate. The promise of headroom then limits the evacuation.
+func TestEvacuationIsLimitedOnlyByTheAdvertisedCount(t *testing.T) {
 	t.Parallel()
 	for name, event := range comparedIncidents {
 		t.Run(name, func(t *testing.T) {
@@ -85,7 +96,19 @@ func TestPredictivePolicyHalvesTheStallsOfBothBaselinesInTheIdealWorld(t *testin
 			s.Budget.Window = 10 * time.Minute
 			event.At = 45 * time.Second
 			s.Events = []scenario.Event{event}
-			require.ExpectedFailure(t, "idle-pop-admits-few", checkHalfTheStallsOfBothBaselines(t, s))
+			counter := &admissionCounter{event.At.Milliseconds(), map[string]int64{}, map[string]int64{}}
+			withCount := startSystem(t, s, engine.Options{Sink: counter}).requirePromises()
+			for _, pop := range []string{"cobalt-r01-1", "cobalt-r02-1"} {
+				if count, headroom := counter.arrivalCounts[pop], counter.headrooms[pop]; headroom == 0 || 100*count < 95*headroom {
+					t.Errorf("%d viewers arrive at the idle %s, expected at least 95%% of its headroom of %d", count, pop, headroom)
+				}
+			}
+			conditions := *s.GetConditions()
+			conditions.Integrations = []scenario.Integration{scenario.IntegrationManaged}
+			s.Conditions = &conditions
+			if withKbps := runPolicy(t, s, "mpc"); withKbps.StallRatio > withCount.StallRatio/10 {
+				t.Errorf("with headroom_kbps, expected a tenth of the stalls:\n%swith only a count:\n%s", withKbps.FormatSummary(), withCount.FormatSummary())
+			}
 		})
 	}
 }
@@ -94,6 +117,7 @@ func TestSurplusCapacityAbsorbsAnOutageWithoutAPremiumTier(t *testing.T) {
 	t.Parallel()
 	s := newScenario(130 * time.Second)
 	s.Conditions = scenario.NewFieldConditions()
+	s.Conditions.DisableDeclaredKbps = true
 	s.Topology.Providers = s.Topology.Providers[:2]
 	s.Budget.Window = 10 * time.Minute
 	s.Budget.CapRatio = 0.75
@@ -222,5 +246,16 @@ func TestFivePercentOfLyingSessionsCostTheOthersUnderOnePercent(t *testing.T) {
 				t.Errorf("qoe = %.4f, expected at least 99%% of %.4f", qoe, baseline)
 			}
 		})
+	}
+}
+
+func TestModulesLeaveARegionWhoseStandardPopsTheyCannotReach(t *testing.T) {
+	t.Parallel()
+	s := newFieldIncident(scenario.Event{Type: scenario.EventBlackhole, Cohorts: "r02/isp003/*", Pops: "[ab]*-r02-*", Fraction: 1})
+	s.Audience.PeakViewers = 2000
+	s.Conditions.PlayerShares = scenario.PlayerShares{Module: 1}
+	s.Topology.Providers = s.Topology.Providers[:2]
+	if result := runPolicy(t, s, "mpc"); result.StallRatio > 0.0015 {
+		t.Errorf("expected a stall ratio of at most 0.0015:\n%s", result.FormatSummary())
 	}
 }

@@ -92,7 +92,7 @@ func TestRollingRestartOfEdgesSoonAfterASurgeKeepsTheBitrate(t *testing.T) {
 func TestRenewalsAndRaisesKeepTheReducedStep(t *testing.T) {
 	t.Parallel()
 	s := startSystem(t, newFieldWorkload(2*time.Minute, time.Hour, 3200), engine.Options{})
-	// The first credit is short, which is the known issue grant-without-a-reduced-step.
+	// The credit of a cluster that starts is short.
 	s.RunUntil(30 * second)
 	var raiseCount int
 	s.OnReply = append(s.OnReply, func(exchange *engine.Exchange) {

@@ -1,7 +1,6 @@
 package systemtest
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -24,7 +23,6 @@ func TestPeersRaiseNoCeilingAtAGateDuringABan(t *testing.T) {
 			world.Budget.Window = time.Hour
 			world.Conditions = scenario.NewFieldConditions()
 			world.Conditions.PlayerShares = scenario.PlayerShares{Module: 0.2, Standard: 0.6, Passive: 0.2}
-			// A socket stays with one edge, which BalanceRequests does not model.
 			world.Conditions.PollingModuleShare = 1
 			world.Conditions.Integrations = []scenario.Integration{scenario.IntegrationManaged}
 			world.Events = []scenario.Event{{Type: scenario.EventPopCapacity, Pops: "alpha-*", Factor: new(0.3), At: 42 * time.Second, For: 15 * time.Second}}
@@ -32,7 +30,7 @@ func TestPeersRaiseNoCeilingAtAGateDuringABan(t *testing.T) {
 				world.Events = append(world.Events, scenario.Event{Type: scenario.EventTelemetryLoss, Cohorts: "*/isp001/*", Fraction: 1, At: 30 * time.Second, For: time.Hour})
 			}
 			s := startSystem(t, world, engine.Options{})
-			s.BalanceRequests(rand.New(rand.NewPCG(1, 1)))
+			s.Plant.BalanceRequests()
 			switch ban {
 			case "frozen":
 				s.scheduleFreeze(48 * second)

@@ -73,7 +73,7 @@ func (s *system) requirePromises() *report.Report {
 	return result
 }
 
-// hasUngatedStockPlayers reports whether the known issue ungated-failover applies to the scenario.
+// hasUngatedStockPlayers reports whether the scenario has players whose failovers nothing limits.
 func (s *system) hasUngatedStockPlayers() bool {
 	return s.Scenario.GetConditions().PlayerShares.Module < 1 &&
 		slices.ContainsFunc(s.Cluster.GetTopology().Pops, func(pop topology.Pop) bool { return pop.Gate != config.GateSelfRun })

@@ -2,7 +2,6 @@ package systemtest
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -48,7 +47,7 @@ func TestCeilingsHoldWithoutTelemetryAndInAFreezeWhileEachRequestGoesToARandomEd
 					world.Events = []scenario.Event{{Type: scenario.EventTelemetryLoss, Cohorts: "*/*/*", Fraction: 1, At: 30 * time.Second, For: time.Hour}}
 				}
 				s := startSystem(t, world, engine.Options{})
-				s.BalanceRequests(rand.New(rand.NewPCG(1, 1)))
+				s.Plant.BalanceRequests()
 				if isFrozen {
 					s.scheduleFreeze(30 * second)
 				}

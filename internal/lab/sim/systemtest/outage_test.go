@@ -122,6 +122,7 @@ func checkDelayedOldGeneration(t *testing.T, offset clock.Millis) {
 	s := startSystem(t, world, engine.Options{})
 	// A round trip is longer than the heartbeat interval, so it always spans an old message.
 	s.Cluster.SetLatency(60, 0)
+	s.oracle.ExpectRecovery(19 * second)
 	s.RunUntil(5 * second)
 	leader := s.Cluster.FindLeader(config.RoleController, 0)
 	followers := slices.DeleteFunc(s.Cluster.ListProcesses(config.RoleController), func(p *cluster.Process) bool { return p == leader })
@@ -130,7 +131,6 @@ func checkDelayedOldGeneration(t *testing.T, offset clock.Millis) {
 		return s.Cluster.AddLinkFault(cluster.LinkFault{From: followers[:1], To: []*cluster.Process{leader}, Delay: 14 * second})
 	})
 	s.Cluster.ScheduleFault(18*second-offset, second+offset, followers[1].Kill)
-	s.oracle.ExpectRecovery(19 * second)
 	s.RunUntil(21 * second)
 	getLongestGap := s.watchFreshBatches()
 	s.requirePromises()

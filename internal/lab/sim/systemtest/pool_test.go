@@ -1,11 +1,13 @@
 package systemtest
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/restoredrill"
 	"kiwara.example/steer/internal/lab/sim/cluster"
@@ -90,6 +92,32 @@ func TestDuplicatedAgentGrantsAPoolOneDeclaredHeadroom(t *testing.T) {
 	require.NoError(t, c.Close())
 }
 
+// No counter bounds the spend of these CDNs, so only the members' receipts keep the halt from costing their whole capacity.
+func TestRestoreWithAllMembersOfAPoolNeedsNoWait(t *testing.T) {
+	t.Parallel()
+	world := newScenario(4 * time.Minute)
+	world.Audience.PeakViewers = 400
+	world.Budget = scenario.Budget{Window: 10 * time.Minute, CapRatio: 0.5}
+	setIntegration(world, scenario.IntegrationCommercial)
+	loss := restoredrill.NewLoss()
+	s := startSystem(t, world, engine.Options{Sink: loss, EditDeployment: engine.ConvertEdgesToPools})
+	s.RunUntil(-5 * second)
+	roles := []config.Role{config.RoleLedger, config.RoleController}
+	backups := restoredrill.BackUp(s.Cluster.ListProcesses(roles...))
+	s.scheduleFault(100*second, 20*second, (*cluster.Process).Kill, roles...)
+	s.RunUntil(120 * second)
+	haltDuration := s.restoreAndResume(backups, roles...)
+	result, err := s.oracle.Finish()
+	require.NoError(t, err)
+	loss.SubtractFrom(result.Violations, -5*second)
+	require.NoError(t, result.Violations.Err())
+	bitrateRatio := computeMean(result, 220, 240, getBitrate) / computeMean(result, 40, 100, getBitrate)
+	t.Logf("halted for %d ms, and then at %.3f of the earlier bitrate", haltDuration, bitrateRatio)
+	if haltDuration > 10*second || bitrateRatio < 0.9 {
+		t.Error("expected a halt of at most 10 s, and 0.9 of the bitrate")
+	}
+}
+
 func TestRestoreResumesWithPoolsAndSpendsNoMoneyTwice(t *testing.T) {
 	t.Parallel()
 	world := newScenario(10 * time.Minute)
@@ -114,4 +142,38 @@ func TestRestoreResumesWithPoolsAndSpendsNoMoneyTwice(t *testing.T) {
 	if haltDuration > 3*clock.Minute || spendRatio < 0.7 {
 		t.Error("expected a halt of at most 3 minutes, and at least 0.7 of the cap")
 	}
+}
+
+func TestCeilingsOfJoinersDoNotDependOnTheNumberOfEdges(t *testing.T) {
+	t.Parallel()
+	measureMeanKbps := func(edgeCount int) float64 {
+		world := newScenario(40 * time.Second)
+		setIntegration(world, scenario.IntegrationManaged)
+		world.Topology.Regions = 1
+		world.Audience.PeakViewers = 500
+		world.Audience.MeanSession = 4 * time.Minute
+		world.Budget = scenario.Budget{Window: time.Hour, CapRatio: 3}
+		world.Cluster = scenario.Cluster{Edges: edgeCount, Shards: 1}
+		s := startSystem(t, world, engine.Options{})
+		s.RunUntil(10 * second)
+		var sumKbps, joinCount float64
+		s.OnReply = append(s.OnReply, func(exchange *engine.Exchange) {
+			for index, directive := range exchange.Directives {
+				if exchange.Reports[index].Path == topology.NoPop && directive.Ceiling.Kbps != 0 {
+					sumKbps += float64(directive.Ceiling.Kbps)
+					joinCount++
+				}
+			}
+		})
+		s.requirePromises()
+		if joinCount < 30 {
+			t.Fatalf("%.0f joins with %d edges, expected at least 30", joinCount, edgeCount)
+		}
+		return sumKbps / joinCount
+	}
+	var violation error
+	if few, many := measureMeanKbps(3), measureMeanKbps(30); many < 0.9*few {
+		violation = fmt.Errorf("joiners get %.0f kbit/s from 30 edges, expected at least 0.9 of the %.0f from 3", many, few)
+	}
+	require.ExpectedFailure(t, "many-edges-lower-arrivals", violation)
 }

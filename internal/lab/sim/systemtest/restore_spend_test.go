@@ -15,17 +15,22 @@ import (
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/scenario"
 	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/node"
 )
 
 func (s *system) commitDeploymentEdit(edit func(*config.Deployment)) {
+	s.commitDraft(func(draft *settings.Draft) { edit(draft.Deployment) })
+}
+
+func (s *system) commitDraft(edit func(*settings.Draft)) {
 	s.Cluster.FindLeader(config.RoleLedger, 0).Submit(cluster.CallFunc(func(now clock.Millis, n *node.Node) {
 		leader := n.Core().(*ledger.Ledger)
 		draft, err := settings.NewDraft(leader.GetHistory().GetCurrent(), now, "operator", "test")
 		require.NoError(s.t, err)
-		edit(draft.Deployment)
+		edit(draft)
 		encoded, _, err := draft.Build()
 		require.NoError(s.t, err)
 		require.NoError(s.t, leader.ProposeSettings(now, encoded))
@@ -42,6 +47,50 @@ func (s *system) sumReportedMicros() (total int64) {
 	return total
 }
 
+// billedSystem sums the plant's bill.
+type billedSystem struct {
+	*system
+	billedMicros int64
+}
+
+func startBilledSystem(t *testing.T, duration time.Duration, viewerCount int, budget scenario.Budget) *billedSystem {
+	world := newScenario(duration)
+	world.Audience.PeakViewers, world.Budget = viewerCount, budget
+	s := &billedSystem{system: startSystem(t, world, engine.Options{})}
+	s.OnRecord = append(s.OnRecord, func(record history.Record) { s.billedMicros += record.Micros })
+	return s
+}
+
+// runRestoreAt85Seconds kills the ledgers at 80 s, runs until 104 s, and returns the bill at 100 s.
+func (s *billedSystem) runRestoreAt85Seconds(backups restoredrill.Backups) (billedMicros int64) {
+	s.scheduleFault(80*second, 5*second, (*cluster.Process).Kill, config.RoleLedger)
+	s.RunUntil(85 * second)
+	s.restoreAndResume(backups, config.RoleLedger)
+	s.RunUntil(100 * second)
+	billedMicros = s.billedMicros
+	s.RunUntil(104 * second)
+	return billedMicros
+}
+
+func (s *system) freezeCounters(from clock.Millis) {
+	frozenBytes := map[topology.PopID]int64{}
+	s.OnPopReport = append(s.OnPopReport, func(report *telemetry.PopReport) bool {
+		if s.Cluster.Now() < from {
+			frozenBytes[report.Pop] = report.CumulativeBytes
+		}
+		report.CumulativeBytes = frozenBytes[report.Pop]
+		return true
+	})
+}
+
+func (s *system) scalePrices(factor float64) {
+	s.commitDeploymentEdit(func(d *config.Deployment) {
+		for index := range d.Providers {
+			d.Providers[index].PricePerGB *= factor
+		}
+	})
+}
+
 func TestRestoreCountsTheWholeBill(t *testing.T) {
 	const resetAt = 30 * second
 	for name, test := range map[string]struct {
@@ -50,13 +99,7 @@ func TestRestoreCountsTheWholeBill(t *testing.T) {
 		// priceFactor scales the plant's bill. minReportedShare is the part of the bill that is on the last counters.
 		priceFactor, minReportedShare float64
 	}{
-		"after a rise of prices": {func(s *system) {
-			s.commitDeploymentEdit(func(d *config.Deployment) {
-				for index := range d.Providers {
-					d.Providers[index].PricePerGB *= 2
-				}
-			})
-		}, 2, 0.9},
+		"after a rise of prices": {func(s *system) { s.scalePrices(2) }, 2, 0.9},
 		"after a restart of the counters without a new epoch": {func(s *system) {
 			bytesAtReset := map[topology.PopID]int64{}
 			s.OnPopReport = append(s.OnPopReport, func(report *telemetry.PopReport) bool {
@@ -68,34 +111,15 @@ func TestRestoreCountsTheWholeBill(t *testing.T) {
 				return true
 			})
 		}, 1, 0.5},
-		"with stuck counters": {func(s *system) {
-			frozenBytes := map[topology.PopID]int64{}
-			s.OnPopReport = append(s.OnPopReport, func(report *telemetry.PopReport) bool {
-				if s.Cluster.Now() < resetAt {
-					frozenBytes[report.Pop] = report.CumulativeBytes
-				}
-				report.CumulativeBytes = frozenBytes[report.Pop]
-				return true
-			})
-		}, 1, 0.2},
+		"with stuck counters": {func(s *system) { s.freezeCounters(resetAt) }, 1, 0.2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			world := newScenario(110 * time.Second)
-			world.Audience.PeakViewers = 400
-			world.Budget = scenario.Budget{Window: 10 * time.Minute, CapRatio: 1}
-			s := startSystem(t, world, engine.Options{})
-			var billedMicros float64
-			s.OnRecord = append(s.OnRecord, func(record history.Record) { billedMicros += test.priceFactor * float64(record.Micros) })
+			s := startBilledSystem(t, 110*time.Second, 400, scenario.Budget{Window: 10 * time.Minute, CapRatio: 1})
 			s.RunUntil(-5 * second)
 			backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
-			test.prepare(s)
-			s.scheduleFault(80*second, 5*second, (*cluster.Process).Kill, config.RoleLedger)
-			s.RunUntil(85 * second)
-			s.restoreAndResume(backups, config.RoleLedger)
-			s.RunUntil(100 * second)
-			expectedMicros := billedMicros
-			s.RunUntil(104 * second)
+			test.prepare(s.system)
+			expectedMicros := test.priceFactor * float64(s.runRestoreAt85Seconds(backups))
 			status, _ := s.getLedger().GetWindowStatus(0)
 			reportedMicros := s.sumReportedMicros()
 			if float64(status.Spent) < expectedMicros || float64(reportedMicros) < test.minReportedShare*expectedMicros {
@@ -108,27 +132,14 @@ func TestRestoreCountsTheWholeBill(t *testing.T) {
 
 func TestRestoreCountsTheBytesOfCountersThatStickDuringTheHalt(t *testing.T) {
 	t.Parallel()
-	const stuckAt = 45 * second
-	world := newScenario(130 * time.Second)
-	world.Audience.PeakViewers = 200
-	world.Budget = scenario.Budget{Window: 10 * time.Minute, CapRatio: 1}
-	s := startSystem(t, world, engine.Options{})
-	var billedMicros int64
-	s.OnRecord = append(s.OnRecord, func(record history.Record) { billedMicros += record.Micros })
-	frozenBytes := map[topology.PopID]int64{}
-	s.OnPopReport = append(s.OnPopReport, func(report *telemetry.PopReport) bool {
-		if s.Cluster.Now() < stuckAt {
-			frozenBytes[report.Pop] = report.CumulativeBytes
-		}
-		report.CumulativeBytes = frozenBytes[report.Pop]
-		return true
-	})
+	s := startBilledSystem(t, 130*time.Second, 200, scenario.Budget{Window: 10 * time.Minute, CapRatio: 1})
+	s.freezeCounters(45 * second)
 	s.RunUntil(-5 * second)
 	backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
 	s.scheduleFault(40*second, 60*second, (*cluster.Process).Kill, config.RoleLedger)
 	s.RunUntil(100 * second)
 	s.restoreAndResume(backups, config.RoleLedger)
-	expectedMicros := billedMicros
+	expectedMicros := s.billedMicros
 	s.RunUntil(s.Cluster.Now() + 5*second)
 	status, _ := s.getLedger().GetWindowStatus(0)
 	if t.Logf("the ledger counts %d micro-dollars, and the bill is %d", status.Spent, expectedMicros); int64(status.Spent) < expectedMicros {
@@ -137,14 +148,31 @@ func TestRestoreCountsTheBytesOfCountersThatStickDuringTheHalt(t *testing.T) {
 	s.requirePromises()
 }
 
+// The restarted edge gets no receipt from the restarted shards, so only the counters bound the spend of the halt.
+func TestRestoreCountsNoCapacityOfADrainedPop(t *testing.T) {
+	t.Parallel()
+	s := startBilledSystem(t, 4*time.Minute, 200, scenario.Budget{Window: 10 * time.Minute, CapRatio: 1})
+	s.RunUntil(5 * second)
+	backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
+	s.commitDraft(func(draft *settings.Draft) {
+		require.NoError(t, draft.AddOverride(&message.Override{Kind: settings.KindDrain, Cohorts: settings.AllCohorts, Pops: []string{"alpha-*"}}, clock.Hour))
+	})
+	s.RunUntil(60 * second)
+	cluster.InjectEach(append(s.Cluster.ListProcesses(config.RoleController), s.Cluster.ListProcesses(config.RoleEdge)[0]), (*cluster.Process).Kill)()
+	s.restoreAndResume(backups, config.RoleLedger)
+	expectedMicros := s.billedMicros
+	s.RunUntil(s.Cluster.Now() + 5*second)
+	status, _ := s.getLedger().GetWindowStatus(0)
+	ratio := float64(status.Spent) / float64(expectedMicros)
+	if t.Logf("the ledger counts %.3f of the bill", ratio); ratio < 1 || ratio > 1.3 {
+		t.Error("expected 1 to 1.3")
+	}
+	s.requirePromises()
+}
+
 func TestRestoreOfABackupWithoutReadingsReportsTheClosedWindows(t *testing.T) {
 	t.Parallel()
-	world := newScenario(110 * time.Second)
-	world.Audience.PeakViewers = 200
-	world.Budget = scenario.Budget{Window: 30 * time.Second, CapRatio: 1}
-	s := startSystem(t, world, engine.Options{})
-	var billedMicros float64
-	s.OnRecord = append(s.OnRecord, func(record history.Record) { billedMicros += float64(record.Micros) })
+	s := startBilledSystem(t, 110*time.Second, 200, scenario.Budget{Window: 30 * time.Second, CapRatio: 1})
 	s.OnPopReport = append(s.OnPopReport, func(report *telemetry.PopReport) bool {
 		if s.Cluster.Now() < -5*second {
 			report.MeteredAt = 0
@@ -153,14 +181,9 @@ func TestRestoreOfABackupWithoutReadingsReportsTheClosedWindows(t *testing.T) {
 	})
 	s.RunUntil(-5 * second)
 	backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
-	s.scheduleFault(80*second, 5*second, (*cluster.Process).Kill, config.RoleLedger)
-	s.RunUntil(85 * second)
-	s.restoreAndResume(backups, config.RoleLedger)
-	s.RunUntil(100 * second)
-	expectedMicros := billedMicros
-	s.RunUntil(104 * second)
-	if reportedMicros := float64(s.sumReportedMicros()); reportedMicros < expectedMicros || reportedMicros > billedMicros {
-		t.Errorf("the ledger reports %.0f micro-dollars, expected %.0f to %.0f", reportedMicros, expectedMicros, billedMicros)
+	expectedMicros := s.runRestoreAt85Seconds(backups)
+	if reportedMicros := s.sumReportedMicros(); reportedMicros < expectedMicros || reportedMicros > s.billedMicros {
+		t.Errorf("the ledger reports %d micro-dollars, expected %d to %d", reportedMicros, expectedMicros, s.billedMicros)
 	}
 	s.requirePromises()
 }
@@ -181,12 +204,7 @@ func TestLedgerResumesAfterAnOutageWithoutPopReports(t *testing.T) {
 
 func TestRestoreCountsSpendAboveTheCurrentCap(t *testing.T) {
 	t.Parallel()
-	world := newScenario(280 * time.Second)
-	world.Audience.PeakViewers = 200
-	world.Budget = scenario.Budget{Window: 10 * time.Minute, CapRatio: 1}
-	s := startSystem(t, world, engine.Options{})
-	var billedMicros int64
-	s.OnRecord = append(s.OnRecord, func(record history.Record) { billedMicros += record.Micros })
+	s := startBilledSystem(t, 280*time.Second, 200, scenario.Budget{Window: 10 * time.Minute, CapRatio: 1})
 	s.RunUntil(-5 * second)
 	backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
 	s.RunUntil(80 * second)
@@ -196,7 +214,7 @@ func TestRestoreCountsSpendAboveTheCurrentCap(t *testing.T) {
 	s.Cluster.ListProcesses(config.RoleEdge)[0].Kill()()
 	s.RunUntil(90 * second)
 	s.restoreAndResume(backups, config.RoleLedger)
-	expectedMicros := billedMicros
+	expectedMicros := s.billedMicros
 	s.RunUntil(s.Cluster.Now() + 5*second)
 	if status, _ := s.getLedger().GetWindowStatus(0); int64(status.Spent) < expectedMicros || status.Spent <= status.Cap {
 		t.Errorf("the ledger counts %d micro-dollars under a cap of %d, and the bill is %d", status.Spent, status.Cap, expectedMicros)
@@ -207,35 +225,18 @@ func TestRestoreCountsSpendAboveTheCurrentCap(t *testing.T) {
 func TestRestoreCountsAPriceThatOnlyLostVersionsHad(t *testing.T) {
 	t.Parallel()
 	const cutAt = 60 * second
-	world := newScenario(110 * time.Second)
-	world.Audience.PeakViewers = 400
-	world.Budget = scenario.Budget{Window: 10 * time.Minute, CapRatio: 4}
-	s := startSystem(t, world, engine.Options{})
-	var billedMicros int64
+	s := startBilledSystem(t, 110*time.Second, 400, scenario.Budget{Window: 10 * time.Minute, CapRatio: 4})
 	s.OnRecord = append(s.OnRecord, func(record history.Record) {
-		billedMicros += record.Micros
 		if s.Cluster.Now() < cutAt {
-			billedMicros += 3 * record.Micros
+			s.billedMicros += 3 * record.Micros
 		}
 	})
-	scalePrices := func(factor float64) {
-		s.commitDeploymentEdit(func(d *config.Deployment) {
-			for index := range d.Providers {
-				d.Providers[index].PricePerGB *= factor
-			}
-		})
-	}
 	s.RunUntil(-5 * second)
 	backups := restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger))
-	scalePrices(4)
+	s.scalePrices(4)
 	s.RunUntil(cutAt)
-	scalePrices(0.25)
-	s.scheduleFault(80*second, 5*second, (*cluster.Process).Kill, config.RoleLedger)
-	s.RunUntil(85 * second)
-	s.restoreAndResume(backups, config.RoleLedger)
-	s.RunUntil(100 * second)
-	expectedMicros := billedMicros
-	s.RunUntil(104 * second)
+	s.scalePrices(0.25)
+	expectedMicros := s.runRestoreAt85Seconds(backups)
 	status, _ := s.getLedger().GetWindowStatus(0)
 	reportedMicros := s.sumReportedMicros()
 	if int64(status.Spent) < expectedMicros || math.Abs(float64(reportedMicros)/float64(expectedMicros)-1) > 0.2 {

@@ -1,18 +1,17 @@
 package systemtest
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/report"
 	"kiwara.example/steer/internal/lab/sim/scenario"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
 )
 
 // newUngatedScenario returns an audience that mostly lacks the module, with a standard provider for each of integrations.
@@ -82,12 +81,9 @@ func TestNoJoinIsRefusedForTheCostOfAnUngatedFallback(t *testing.T) {
 	s := newUngatedScenario(scenario.IntegrationManaged, scenario.IntegrationBasic)
 	s.Topology.Providers[1].CapacityRatio = 0.1
 	s.Budget.CapRatio = 0.21
-	result := runCheckingPathways(t, s)
-	var violation error
-	if result.RefusedJoinRatio > 0.01 {
-		violation = fmt.Errorf("refused_join_ratio is %.3f, expected at most 0.01", result.RefusedJoinRatio)
+	if result := runCheckingPathways(t, s); result.RefusedJoinRatio > 0.01 {
+		t.Errorf("refused_join_ratio is %.3f, expected at most 0.01", result.RefusedJoinRatio)
 	}
-	require.ExpectedFailure(t, "ungated_retry_reservation", violation)
 }
 
 func TestStandardJoinersPlayOnAnUngatedPremiumPopIfNoStandardOneCanTakeThem(t *testing.T) {
@@ -123,7 +119,7 @@ func TestStandardJoinersPlayOnAnUngatedPremiumPopIfNoStandardOneCanTakeThem(t *t
 }
 
 // A passive player reports only through its PoP, so the outage also ends its cohort's telemetry.
-func TestPassiveJoinersGetAPremiumPopIfAllStandardOnesAreDead(t *testing.T) {
+func TestPassiveJoinersGetAPremiumPopOnlyAfterTheDrainOfTheDeadStandardOnes(t *testing.T) {
 	t.Parallel()
 	for _, hasFrozenReports := range []bool{false, true} {
 		s := newUngatedScenario(scenario.IntegrationBasic, scenario.IntegrationBasic)
@@ -154,12 +150,17 @@ func TestPassiveJoinersGetAPremiumPopIfAllStandardOnesAreDead(t *testing.T) {
 				}
 			}
 		})
+		system.RunUntil(80 * second)
+		if premiumCount > 0 || refusedCount+deadPopCount == 0 {
+			t.Errorf("hasFrozenReports=%t: %d of %d joins got a premium PoP without telemetry", hasFrozenReports, premiumCount, premiumCount+refusedCount+deadPopCount)
+		}
+		system.scheduleDrain(80*second+100, clock.Hour, "alpha-*")
+		system.RunUntil(90 * second)
+		refusedCount, deadPopCount, premiumCount = 0, 0, 0
 		system.requirePromises()
-		var violation error
-		if premiumCount < refusedCount+deadPopCount {
-			violation = fmt.Errorf("hasFrozenReports=%t: %d joins were refused, %d got a dead PoP and %d a premium one",
+		if premiumCount <= refusedCount+deadPopCount {
+			t.Errorf("hasFrozenReports=%t: after the drain, %d joins were refused, %d got a dead PoP and %d a premium one",
 				hasFrozenReports, refusedCount, deadPopCount, premiumCount)
 		}
-		require.ExpectedFailure(t, "no-premium-without-telemetry", violation)
 	}
 }

@@ -1,0 +1,18 @@
+// Package playlists serves the playlists of ceiling groups to CDNs. It reads the packager's playlists and stream maps over HTTP,
+// and rewrites them as the gate does. Package group has the protocol.
+//
+// A CDN asks three origins in turn:
+//
+//	an edge       Server, with the decisions of the edge's shards      503 without them
+//	the standby   Server, with the decisions that an edge last gave it  standby.go
+//	the packager  its own playlists, under no ceiling                   also after a 404 of the others
+//
+// # Ceilings
+//
+//   - An HLS segment of over 1.15 times the requested rendition's mean size is listed from a lower rendition. Each edge
+//     reads the sizes once, by HEAD requests to the packager, and answers 503 until it has a playlist's. A size that
+//     three requests cannot read lowers nothing, so that URL can differ between edges.
+//
+// A decision applies to the HLS segments that are published from 0.5 s after it, and at once to a whole MPD. So every
+// edge lists the same URLs, for a DVR window of up to 4 hours or 4,096 decisions.
+package playlists

@@ -1,0 +1,57 @@
+package playlists
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+func TestOversizedSegmentIsListedAtALowerRungOnAnyServer(t *testing.T) {
+	f := newFixture(t)
+	f.files.Store("/live/high/2.m4s", strings.Repeat("x", 1100))
+	f.files.Store("/live/high/3.m4s", strings.Repeat("x", 1400))
+	var requestCount atomic.Int64
+	f.files.Store("/live/high/4.m4s", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Length", "1400")
+		if requestCount.Add(1) == 1 {
+			writer.WriteHeader(http.StatusBadGateway)
+		}
+	}))
+	f.publishWindow(2, 6)
+	for range 3 {
+		f.expectURIs("init.mp4 2.m4s low/init.mp4 low/3.m4s low/4.m4s init.mp4 5.m4s")
+	}
+	if count := requestCount.Load(); count != 2 {
+		t.Errorf("the size of segment 4 was requested %d times, expected a failure and one retry", count)
+	}
+	f.publishWindow(3, 6)
+	f.expectURIs("low/init.mp4 low/3.m4s low/4.m4s init.mp4 5.m4s")
+}
+
+func TestByteRangeGivesTheSizeOfASegment(t *testing.T) {
+	f := newFixture(t)
+	for _, name := range []string{"low", "high"} {
+		f.files.Store("/live/"+name+"/index.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PROGRAM-DATE-TIME:2023-11-14T22:13:20Z\n"+
+			"#EXTINF:2,\n#EXT-X-BYTERANGE:1000@0\n0.m4s\n#EXTINF:2,\n#EXT-X-BYTERANGE:1400\n0.m4s\n")
+		f.files.Store("/live/"+name+"/0.m4s", strings.Repeat("x", 2400))
+	}
+	f.expectURIs("0.m4s low/0.m4s")
+}
+
+func TestSegmentIsNotListedBeforeItsSizeIsKnown(t *testing.T) {
+	f := newFixture(t)
+	release := make(chan struct{})
+	f.files.Store("/live/high/4.m4s", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		<-release
+		writer.Header().Set("Content-Length", "1400")
+	}))
+	f.publishWindow(2, 8)
+	if status, body := f.request("g0-0-0-0", "/live/high/index.m3u8"); status != http.StatusServiceUnavailable {
+		t.Errorf("status %d and\n%s\nexpected 503 while the size of an old segment is unknown", status, body)
+	}
+	f.publishWindow(2, 5)
+	f.expectURIs("init.mp4 2.m4s 3.m4s")
+	close(release)
+	f.expectURIs("init.mp4 2.m4s 3.m4s low/init.mp4 low/4.m4s")
+}
