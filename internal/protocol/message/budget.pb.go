@@ -359,9 +359,11 @@ type ArrivalSums struct {
 	ManifestCount int64 `protobuf:"varint,4,opt,name=manifest_count,json=manifestCount,proto3" json:"manifest_count,omitempty"`
 	ManifestRate  int64 `protobuf:"varint,5,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
 	// pops is in ascending order.
-	Pops          []*PopArrivals `protobuf:"bytes,6,rep,name=pops,proto3" json:"pops,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pops []*PopArrivals `protobuf:"bytes,6,rep,name=pops,proto3" json:"pops,omitempty"`
+	// replaced_seat_rate is the expired seats of the edge processes that have a successor.
+	ReplacedSeatRate int64 `protobuf:"varint,8,opt,name=replaced_seat_rate,json=replacedSeatRate,proto3" json:"replaced_seat_rate,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ArrivalSums) Reset() {
@@ -434,6 +436,13 @@ func (x *ArrivalSums) GetPops() []*PopArrivals {
 		return x.Pops
 	}
 	return nil
+}
+
+func (x *ArrivalSums) GetReplacedSeatRate() int64 {
+	if x != nil {
+		return x.ReplacedSeatRate
+	}
+	return 0
 }
 
 // PopArrivals is the part of an ArrivalSums on one PoP.
@@ -1212,7 +1221,7 @@ type Escrow struct {
 	// arrivals is those that the edges have been told to drop, and that the ledger has not acknowledged.
 	Arrivals *ArrivalSums `protobuf:"bytes,5,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
 	// holdings sums the edges' last requests, for a next leader that some of them do not reach. It has only sent_at_ms, pool_rate, and
-	// the audience's seat_rate and edge_count.
+	// the audience's seat_rate, edge_count and sales by PoP.
 	Holdings *CreditRequest `protobuf:"bytes,6,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	// edge_mask is a Bloom filter of the names of those edges.
 	EdgeMask      uint64 `protobuf:"fixed64,7,opt,name=edge_mask,json=edgeMask,proto3" json:"edge_mask,omitempty"`
@@ -1674,7 +1683,7 @@ const file_budget_proto_rawDesc = "" +
 	"\fexposed_rate\x18\x04 \x01(\x03R\vexposedRate\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x05 \x01(\x03R\tfloorRate\x12#\n" +
-	"\rmanifest_rate\x18\x06 \x01(\x03R\fmanifestRate\"\xe5\x01\n" +
+	"\rmanifest_rate\x18\x06 \x01(\x03R\fmanifestRate\"\x93\x02\n" +
 	"\vArrivalSums\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12\x1d\n" +
@@ -1682,7 +1691,8 @@ const file_budget_proto_rawDesc = "" +
 	"floor_rate\x18\x03 \x01(\x03R\tfloorRate\x12%\n" +
 	"\x0emanifest_count\x18\x04 \x01(\x03R\rmanifestCount\x12#\n" +
 	"\rmanifest_rate\x18\x05 \x01(\x03R\fmanifestRate\x12&\n" +
-	"\x04pops\x18\x06 \x03(\v2\x12.steer.PopArrivalsR\x04popsJ\x04\b\a\x10\b\"\x84\x01\n" +
+	"\x04pops\x18\x06 \x03(\v2\x12.steer.PopArrivalsR\x04pops\x12,\n" +
+	"\x12replaced_seat_rate\x18\b \x01(\x03R\x10replacedSeatRateJ\x04\b\a\x10\b\"\x84\x01\n" +
 	"\vPopArrivals\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +
 	"\n" +

@@ -226,8 +226,10 @@ type Round struct {
 	OverheadRate int64 `protobuf:"varint,102,opt,name=overhead_rate,json=overheadRate,proto3" json:"overhead_rate,omitempty"`
 	// overhead_micros is the part of spent_bound_micros that is a forecast of overhead, which no meter has shown yet.
 	OverheadMicros float64 `protobuf:"fixed64,103,opt,name=overhead_micros,json=overheadMicros,proto3" json:"overhead_micros,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// arrivals sums those since the last MeterState, for a next leader.
+	Arrivals      *ArrivalSums `protobuf:"bytes,120,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Round) Reset() {
@@ -328,6 +330,13 @@ func (x *Round) GetOverheadMicros() float64 {
 		return x.OverheadMicros
 	}
 	return 0
+}
+
+func (x *Round) GetArrivals() *ArrivalSums {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
 }
 
 // Halt stops all rounds, because a node holds money that the log lacks.
@@ -1185,13 +1194,15 @@ type SilentFloors struct {
 	Rate  int64                  `protobuf:"varint,1,opt,name=rate,proto3" json:"rate,omitempty"`
 	// They can resume without a seat until until_ms.
 	UntilMs int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
-	// They had fallen silent by silent_at_ms, on the PoP with the index pop_number - 1. The fields from here on are unset once the
+	// They had fallen silent by silent_at_ms, on the PoP with the index pop_number - 1. Both fields and is_joiner are unset once the
 	// meters have measured a later time.
 	SilentAtMs int64  `protobuf:"varint,3,opt,name=silent_at_ms,json=silentAtMs,proto3" json:"silent_at_ms,omitempty"`
 	PopNumber  uint32 `protobuf:"varint,4,opt,name=pop_number,json=popNumber,proto3" json:"pop_number,omitempty"`
 	// may_have_moved means that they may be on any PoP. is_joiner means that they have never reported.
-	MayHaveMoved  bool `protobuf:"varint,5,opt,name=may_have_moved,json=mayHaveMoved,proto3" json:"may_have_moved,omitempty"`
-	IsJoiner      bool `protobuf:"varint,6,opt,name=is_joiner,json=isJoiner,proto3" json:"is_joiner,omitempty"`
+	MayHaveMoved bool `protobuf:"varint,5,opt,name=may_have_moved,json=mayHaveMoved,proto3" json:"may_have_moved,omitempty"`
+	IsJoiner     bool `protobuf:"varint,6,opt,name=is_joiner,json=isJoiner,proto3" json:"is_joiner,omitempty"`
+	// region_number is 1 plus the index of the region whose prices the floors have, or 0 if that is unknown.
+	RegionNumber  uint32 `protobuf:"varint,7,opt,name=region_number,json=regionNumber,proto3" json:"region_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1266,6 +1277,13 @@ func (x *SilentFloors) GetIsJoiner() bool {
 		return x.IsJoiner
 	}
 	return false
+}
+
+func (x *SilentFloors) GetRegionNumber() uint32 {
+	if x != nil {
+		return x.RegionNumber
+	}
+	return 0
 }
 
 // RecentPeak is the highest value since from_ms, and that of the period before.
@@ -1799,10 +1817,11 @@ type LedgerSnapshot struct {
 	Accounts         []*Account     `protobuf:"bytes,100,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	AudienceRate     int64          `protobuf:"varint,101,opt,name=audience_rate,json=audienceRate,proto3" json:"audience_rate,omitempty"`
 	// No round was committed between gap_from_ms and gap_until_ms, which is the latest long interval of that kind.
-	GapFromMs      int64   `protobuf:"varint,102,opt,name=gap_from_ms,json=gapFromMs,proto3" json:"gap_from_ms,omitempty"`
-	GapUntilMs     int64   `protobuf:"varint,103,opt,name=gap_until_ms,json=gapUntilMs,proto3" json:"gap_until_ms,omitempty"`
-	OverheadRate   int64   `protobuf:"varint,104,opt,name=overhead_rate,json=overheadRate,proto3" json:"overhead_rate,omitempty"`
-	OverheadMicros float64 `protobuf:"fixed64,105,opt,name=overhead_micros,json=overheadMicros,proto3" json:"overhead_micros,omitempty"`
+	GapFromMs      int64        `protobuf:"varint,102,opt,name=gap_from_ms,json=gapFromMs,proto3" json:"gap_from_ms,omitempty"`
+	GapUntilMs     int64        `protobuf:"varint,103,opt,name=gap_until_ms,json=gapUntilMs,proto3" json:"gap_until_ms,omitempty"`
+	OverheadRate   int64        `protobuf:"varint,104,opt,name=overhead_rate,json=overheadRate,proto3" json:"overhead_rate,omitempty"`
+	OverheadMicros float64      `protobuf:"fixed64,105,opt,name=overhead_micros,json=overheadMicros,proto3" json:"overhead_micros,omitempty"`
+	Arrivals       *ArrivalSums `protobuf:"bytes,120,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1942,6 +1961,13 @@ func (x *LedgerSnapshot) GetOverheadMicros() float64 {
 	return 0
 }
 
+func (x *LedgerSnapshot) GetArrivals() *ArrivalSums {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
@@ -1955,7 +1981,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\fread_barrier\x18\x05 \x01(\v2\x12.steer.ReadBarrierH\x00R\vreadBarrier\x12'\n" +
 	"\x06freeze\x18\x06 \x01(\v2\r.steer.FreezeH\x00R\x06freezeB\b\n" +
 	"\x06changeJ\x04\b2\x103J\x04\b<\x10?\"\r\n" +
-	"\vReadBarrier\"\xa5\x03\n" +
+	"\vReadBarrier\"\xd5\x03\n" +
 	"\x05Round\x12\x17\n" +
 	"\abase_ms\x18\x01 \x01(\x03R\x06baseMs\x12)\n" +
 	"\x10settings_version\x18\x02 \x01(\x04R\x0fsettingsVersion\x12\x13\n" +
@@ -1967,7 +1993,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\baccounts\x18d \x03(\v2\x0e.steer.AccountR\baccounts\x12#\n" +
 	"\raudience_rate\x18e \x01(\x03R\faudienceRate\x12#\n" +
 	"\roverhead_rate\x18f \x01(\x03R\foverheadRate\x12'\n" +
-	"\x0foverhead_micros\x18g \x01(\x01R\x0eoverheadMicrosJ\x04\b\x05\x10\x06J\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x0foverhead_micros\x18g \x01(\x01R\x0eoverheadMicros\x12.\n" +
+	"\barrivals\x18x \x01(\v2\x12.steer.ArrivalSumsR\barrivalsJ\x04\b\x05\x10\x06J\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b(\x10)J\x04\b2\x103J\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"t\n" +
 	"\x04Halt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x13\n" +
@@ -2056,7 +2083,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"gated_peak\x18\x0f \x01(\v2\x11.steer.RecentPeakR\tgatedPeak\x120\n" +
 	"\n" +
-	"shown_peak\x18\x10 \x01(\v2\x11.steer.RecentPeakR\tshownPeakJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05J\x04\b\v\x10\f\"\xc1\x01\n" +
+	"shown_peak\x18\x10 \x01(\v2\x11.steer.RecentPeakR\tshownPeakJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05J\x04\b\v\x10\f\"\xe6\x01\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12 \n" +
@@ -2065,7 +2092,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"pop_number\x18\x04 \x01(\rR\tpopNumber\x12$\n" +
 	"\x0emay_have_moved\x18\x05 \x01(\bR\fmayHaveMoved\x12\x1b\n" +
-	"\tis_joiner\x18\x06 \x01(\bR\bisJoiner\"[\n" +
+	"\tis_joiner\x18\x06 \x01(\bR\bisJoiner\x12#\n" +
+	"\rregion_number\x18\a \x01(\rR\fregionNumber\"[\n" +
 	"\n" +
 	"RecentPeak\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x18\n" +
@@ -2108,7 +2136,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05slice\x18\x02 \x01(\v2\f.steer.SliceR\x05slice\x12-\n" +
 	"\tliability\x18\x03 \x01(\v2\x0f.steer.ScheduleR\tliability\x12)\n" +
 	"\x10settings_version\x18\x04 \x01(\x04R\x0fsettingsVersion\x12\x1b\n" +
-	"\tseat_rate\x18\x05 \x01(\x03R\bseatRate\"\x82\x05\n" +
+	"\tseat_rate\x18\x05 \x01(\x03R\bseatRate\"\xb2\x05\n" +
 	"\x0eLedgerSnapshot\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.steer.SettingsHistoryR\bsettings\x12\x1e\n" +
 	"\vround_at_ms\x18\x02 \x01(\x03R\troundAtMs\x12,\n" +
@@ -2126,7 +2154,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\fgap_until_ms\x18g \x01(\x03R\n" +
 	"gapUntilMs\x12#\n" +
 	"\roverhead_rate\x18h \x01(\x03R\foverheadRate\x12'\n" +
-	"\x0foverhead_micros\x18i \x01(\x01R\x0eoverheadMicrosJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\bF\x10GB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"\x0foverhead_micros\x18i \x01(\x01R\x0eoverheadMicros\x12.\n" +
+	"\barrivals\x18x \x01(\v2\x12.steer.ArrivalSumsR\barrivalsJ\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\bF\x10GB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -2163,10 +2192,11 @@ var file_ledger_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),   // 18: steer.LedgerSnapshot
 	(*Settings)(nil),         // 19: steer.Settings
 	(*Freeze)(nil),           // 20: steer.Freeze
-	(*Schedule)(nil),         // 21: steer.Schedule
-	(*MeterReading)(nil),     // 22: steer.MeterReading
-	(*Slice)(nil),            // 23: steer.Slice
-	(*SettingsHistory)(nil),  // 24: steer.SettingsHistory
+	(*ArrivalSums)(nil),      // 21: steer.ArrivalSums
+	(*Schedule)(nil),         // 22: steer.Schedule
+	(*MeterReading)(nil),     // 23: steer.MeterReading
+	(*Slice)(nil),            // 24: steer.Slice
+	(*SettingsHistory)(nil),  // 25: steer.SettingsHistory
 }
 var file_ledger_proto_depIdxs = []int32{
 	19, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
@@ -2177,42 +2207,44 @@ var file_ledger_proto_depIdxs = []int32{
 	20, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
 	7,  // 6: steer.Round.meter:type_name -> steer.MeterState
 	17, // 7: steer.Round.accounts:type_name -> steer.Account
-	19, // 8: steer.Halt.settings:type_name -> steer.Settings
-	6,  // 9: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
-	21, // 10: steer.Receipt.liability:type_name -> steer.Schedule
-	11, // 11: steer.Receipt.silent:type_name -> steer.SilentFloors
-	7,  // 12: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
-	17, // 13: steer.RebuiltAccounts.accounts:type_name -> steer.Account
-	8,  // 14: steer.MeterState.pops:type_name -> steer.PopMeter
-	14, // 15: steer.MeterState.windows:type_name -> steer.WindowSpend
-	13, // 16: steer.MeterState.unattributed:type_name -> steer.Estimate
-	10, // 17: steer.MeterState.audience:type_name -> steer.AudienceEstimate
-	22, // 18: steer.PopMeter.reading:type_name -> steer.MeterReading
-	13, // 19: steer.PopMeter.charges:type_name -> steer.Estimate
-	22, // 20: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
-	9,  // 21: steer.PopMeter.floors:type_name -> steer.Silence
-	9,  // 22: steer.PopMeter.manifests:type_name -> steer.Silence
-	11, // 23: steer.AudienceEstimate.silent:type_name -> steer.SilentFloors
-	11, // 24: steer.AudienceEstimate.silent_manifests:type_name -> steer.SilentFloors
-	12, // 25: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
-	12, // 26: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
-	12, // 27: steer.AudienceEstimate.idle_peak:type_name -> steer.RecentPeak
-	12, // 28: steer.AudienceEstimate.floor_peak:type_name -> steer.RecentPeak
-	12, // 29: steer.AudienceEstimate.gated_peak:type_name -> steer.RecentPeak
-	12, // 30: steer.AudienceEstimate.shown_peak:type_name -> steer.RecentPeak
-	15, // 31: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	23, // 32: steer.Account.slice:type_name -> steer.Slice
-	21, // 33: steer.Account.liability:type_name -> steer.Schedule
-	24, // 34: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 35: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 36: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	16, // 37: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	17, // 38: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	21, // 8: steer.Round.arrivals:type_name -> steer.ArrivalSums
+	19, // 9: steer.Halt.settings:type_name -> steer.Settings
+	6,  // 10: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
+	22, // 11: steer.Receipt.liability:type_name -> steer.Schedule
+	11, // 12: steer.Receipt.silent:type_name -> steer.SilentFloors
+	7,  // 13: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
+	17, // 14: steer.RebuiltAccounts.accounts:type_name -> steer.Account
+	8,  // 15: steer.MeterState.pops:type_name -> steer.PopMeter
+	14, // 16: steer.MeterState.windows:type_name -> steer.WindowSpend
+	13, // 17: steer.MeterState.unattributed:type_name -> steer.Estimate
+	10, // 18: steer.MeterState.audience:type_name -> steer.AudienceEstimate
+	23, // 19: steer.PopMeter.reading:type_name -> steer.MeterReading
+	13, // 20: steer.PopMeter.charges:type_name -> steer.Estimate
+	23, // 21: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
+	9,  // 22: steer.PopMeter.floors:type_name -> steer.Silence
+	9,  // 23: steer.PopMeter.manifests:type_name -> steer.Silence
+	11, // 24: steer.AudienceEstimate.silent:type_name -> steer.SilentFloors
+	11, // 25: steer.AudienceEstimate.silent_manifests:type_name -> steer.SilentFloors
+	12, // 26: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
+	12, // 27: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
+	12, // 28: steer.AudienceEstimate.idle_peak:type_name -> steer.RecentPeak
+	12, // 29: steer.AudienceEstimate.floor_peak:type_name -> steer.RecentPeak
+	12, // 30: steer.AudienceEstimate.gated_peak:type_name -> steer.RecentPeak
+	12, // 31: steer.AudienceEstimate.shown_peak:type_name -> steer.RecentPeak
+	15, // 32: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	24, // 33: steer.Account.slice:type_name -> steer.Slice
+	22, // 34: steer.Account.liability:type_name -> steer.Schedule
+	25, // 35: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 36: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 37: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	16, // 38: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	17, // 39: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	21, // 40: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
