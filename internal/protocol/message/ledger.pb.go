@@ -725,10 +725,12 @@ type MeterState struct {
 	// so still replay to their snapshots.
 	KeepsHistory bool `protobuf:"varint,30,opt,name=keeps_history,json=keepsHistory,proto3" json:"keeps_history,omitempty"`
 	// unattributed is the credit on which no edge has reported.
-	Unattributed  []*Estimate       `protobuf:"bytes,31,rep,name=unattributed,proto3" json:"unattributed,omitempty"`
-	Audience      *AudienceEstimate `protobuf:"bytes,32,opt,name=audience,proto3" json:"audience,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unattributed []*Estimate       `protobuf:"bytes,31,rep,name=unattributed,proto3" json:"unattributed,omitempty"`
+	Audience     *AudienceEstimate `protobuf:"bytes,32,opt,name=audience,proto3" json:"audience,omitempty"`
+	// The logs of all windows before first_open_log_window are counted, so the replicas delete their samples. Earlier releases lack it.
+	FirstOpenLogWindow *int64 `protobuf:"zigzag64,60,opt,name=first_open_log_window,json=firstOpenLogWindow,proto3,oneof" json:"first_open_log_window,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MeterState) Reset() {
@@ -801,6 +803,13 @@ func (x *MeterState) GetAudience() *AudienceEstimate {
 		return x.Audience
 	}
 	return nil
+}
+
+func (x *MeterState) GetFirstOpenLogWindow() int64 {
+	if x != nil && x.FirstOpenLogWindow != nil {
+		return *x.FirstOpenLogWindow
+	}
+	return 0
 }
 
 // PopMeter is a PoP's last applied reading, and the recent sales that stand in for later ones.
@@ -2032,7 +2041,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05meter\x18\x04 \x01(\v2\x11.steer.MeterStateR\x05meter\x12)\n" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12*\n" +
 	"\baccounts\x18\x06 \x03(\v2\x0e.steer.AccountR\baccounts\x12#\n" +
-	"\raudience_rate\x18\a \x01(\x03R\faudienceRateJ\x04\b\x03\x10\x04\"\x99\x02\n" +
+	"\raudience_rate\x18\a \x01(\x03R\faudienceRateJ\x04\b\x03\x10\x04\"\xeb\x02\n" +
 	"\n" +
 	"MeterState\x12#\n" +
 	"\rcheckpoint_ms\x18\x01 \x01(\x03R\fcheckpointMs\x12#\n" +
@@ -2040,7 +2049,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\awindows\x18\x04 \x03(\v2\x12.steer.WindowSpendR\awindows\x12#\n" +
 	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\x123\n" +
 	"\funattributed\x18\x1f \x03(\v2\x0f.steer.EstimateR\funattributed\x123\n" +
-	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudienceJ\x04\b\x03\x10\x04\"\xa3\x05\n" +
+	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudience\x126\n" +
+	"\x15first_open_log_window\x18< \x01(\x12H\x00R\x12firstOpenLogWindow\x88\x01\x01B\x18\n" +
+	"\x16_first_open_log_windowJ\x04\b\x03\x10\x04\"\xa3\x05\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12)\n" +
 	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12>\n" +
@@ -2263,6 +2274,7 @@ func file_ledger_proto_init() {
 		(*LedgerRecord_ReadBarrier)(nil),
 		(*LedgerRecord_Freeze)(nil),
 	}
+	file_ledger_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

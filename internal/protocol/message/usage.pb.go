@@ -24,13 +24,17 @@ const (
 // LogChanges goes from an edge or a ledger to the ledgers. It has the changes of the sender's linesample.Set between two
 // versions. It is also a frame of a ledger's samples.log, with either samples, or a sender's incarnation and version.
 type LogChanges struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	AfterVersion  uint64                 `protobuf:"varint,2,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Samples       []*LogSample           `protobuf:"bytes,4,rep,name=samples,proto3" json:"samples,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation  uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	AfterVersion uint64                 `protobuf:"varint,2,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	Version      uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Samples      []*LogSample           `protobuf:"bytes,4,rep,name=samples,proto3" json:"samples,omitempty"`
+	// sent_at_ms is set if the sender has no change after version.
+	SentAtMs int64 `protobuf:"varint,5,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	// The lines of the windows up to last_text_hashed_window are identified by their text, also if they have a request identifier.
+	LastTextHashedWindow *int64 `protobuf:"zigzag64,6,opt,name=last_text_hashed_window,json=lastTextHashedWindow,proto3,oneof" json:"last_text_hashed_window,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LogChanges) Reset() {
@@ -91,13 +95,31 @@ func (x *LogChanges) GetSamples() []*LogSample {
 	return nil
 }
 
+func (x *LogChanges) GetSentAtMs() int64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
+}
+
+func (x *LogChanges) GetLastTextHashedWindow() int64 {
+	if x != nil && x.LastTextHashedWindow != nil {
+		return *x.LastTextHashedWindow
+	}
+	return 0
+}
+
 // LogReceipt says that a ledger's disk has the changes of one incarnation up to version.
 type LogReceipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Version     uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// first_open_window is the oldest window whose lines the ledger keeps.
+	FirstOpenWindow *int64 `protobuf:"zigzag64,3,opt,name=first_open_window,json=firstOpenWindow,proto3,oneof" json:"first_open_window,omitempty"`
+	// last_text_hashed_window is that of LogChanges.
+	LastTextHashedWindow *int64 `protobuf:"zigzag64,4,opt,name=last_text_hashed_window,json=lastTextHashedWindow,proto3,oneof" json:"last_text_hashed_window,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LogReceipt) Reset() {
@@ -140,6 +162,20 @@ func (x *LogReceipt) GetIncarnation() uint64 {
 func (x *LogReceipt) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *LogReceipt) GetFirstOpenWindow() int64 {
+	if x != nil && x.FirstOpenWindow != nil {
+		return *x.FirstOpenWindow
+	}
+	return 0
+}
+
+func (x *LogReceipt) GetLastTextHashedWindow() int64 {
+	if x != nil && x.LastTextHashedWindow != nil {
+		return *x.LastTextHashedWindow
 	}
 	return 0
 }
@@ -229,6 +265,8 @@ type LogLines struct {
 	Deliveries []uint32               `protobuf:"varint,3,rep,packed,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// offsets_ms is each request's time since the start of the window. A missing one is 0.
 	OffsetsMs []uint32 `protobuf:"varint,4,rep,packed,name=offsets_ms,json=offsetsMs,proto3" json:"offsets_ms,omitempty"`
+	// arrival_ranks has the linesample.Line.ArrivalRank of each entry. Earlier releases lack it.
+	ArrivalRanks []uint32 `protobuf:"varint,5,rep,packed,name=arrival_ranks,json=arrivalRanks,proto3" json:"arrival_ranks,omitempty"`
 	// line_counts is the lines of each delivery. It is empty in the list of lines.
 	LineCounts    []uint32 `protobuf:"varint,300,rep,packed,name=line_counts,json=lineCounts,proto3" json:"line_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -293,6 +331,13 @@ func (x *LogLines) GetOffsetsMs() []uint32 {
 	return nil
 }
 
+func (x *LogLines) GetArrivalRanks() []uint32 {
+	if x != nil {
+		return x.ArrivalRanks
+	}
+	return nil
+}
+
 func (x *LogLines) GetLineCounts() []uint32 {
 	if x != nil {
 		return x.LineCounts
@@ -350,17 +395,25 @@ var File_usage_proto protoreflect.FileDescriptor
 
 const file_usage_proto_rawDesc = "" +
 	"\n" +
-	"\vusage.proto\x12\x05steer\"\x99\x01\n" +
+	"\vusage.proto\x12\x05steer\"\x8f\x02\n" +
 	"\n" +
 	"LogChanges\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12#\n" +
 	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12*\n" +
-	"\asamples\x18\x04 \x03(\v2\x10.steer.LogSampleR\asamples\"H\n" +
+	"\asamples\x18\x04 \x03(\v2\x10.steer.LogSampleR\asamples\x12\x1c\n" +
+	"\n" +
+	"sent_at_ms\x18\x05 \x01(\x03R\bsentAtMs\x12:\n" +
+	"\x17last_text_hashed_window\x18\x06 \x01(\x12H\x00R\x14lastTextHashedWindow\x88\x01\x01B\x1a\n" +
+	"\x18_last_text_hashed_window\"\xe7\x01\n" +
 	"\n" +
 	"LogReceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xae\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
+	"\x11first_open_window\x18\x03 \x01(\x12H\x00R\x0ffirstOpenWindow\x88\x01\x01\x12:\n" +
+	"\x17last_text_hashed_window\x18\x04 \x01(\x12H\x01R\x14lastTextHashedWindow\x88\x01\x01B\x14\n" +
+	"\x12_first_open_windowB\x1a\n" +
+	"\x18_last_text_hashed_window\"\xae\x01\n" +
 	"\tLogSample\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x12R\x06window\x12\x10\n" +
 	"\x03pop\x18\x02 \x01(\rR\x03pop\x12%\n" +
@@ -369,7 +422,7 @@ const file_usage_proto_rawDesc = "" +
 	"deliveries\x18\x04 \x01(\v2\x0f.steer.LogLinesR\n" +
 	"deliveries\x12\x1f\n" +
 	"\vhas_overlap\x18\x05 \x01(\bR\n" +
-	"hasOverlap\"\xa4\x01\n" +
+	"hasOverlap\"\xc9\x01\n" +
 	"\bLogLines\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x1f\n" +
 	"\vbyte_counts\x18\x02 \x03(\x03R\n" +
@@ -378,7 +431,8 @@ const file_usage_proto_rawDesc = "" +
 	"deliveries\x18\x03 \x03(\rR\n" +
 	"deliveries\x12\x1d\n" +
 	"\n" +
-	"offsets_ms\x18\x04 \x03(\rR\toffsetsMs\x12 \n" +
+	"offsets_ms\x18\x04 \x03(\rR\toffsetsMs\x12#\n" +
+	"\rarrival_ranks\x18\x05 \x03(\rR\farrivalRanks\x12 \n" +
 	"\vline_counts\x18\xac\x02 \x03(\rR\n" +
 	"lineCounts\"&\n" +
 	"\fChannelUsage\x12\x16\n" +
@@ -420,6 +474,8 @@ func file_usage_proto_init() {
 	if File_usage_proto != nil {
 		return
 	}
+	file_usage_proto_msgTypes[0].OneofWrappers = []any{}
+	file_usage_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
