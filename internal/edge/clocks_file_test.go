@@ -41,7 +41,7 @@ func TestRestartOfAllNodesKeepsAFrozenCeiling(t *testing.T) {
 		require.NoError(t, playAcrossRestarts(edgeIndex, 0, 0))
 		require.NoError(t, playAcrossRestarts(edgeIndex, 0, 0, 0, 0))
 	}
-	require.ExpectedFailure(t, "full-restart-lowers-ceilings", playAcrossRestarts(0, clock.Hour))
+	require.ExpectedFailure(t, "full-restart-lowers-ceilings", `is 365 kbit/s`, playAcrossRestarts(0, clock.Hour))
 }
 
 func TestRestartOfAllNodesOnEmptyDisksKeepsAFrozenCeiling(t *testing.T) {
@@ -56,7 +56,7 @@ func TestRestartOfAllNodesOnEmptyDisksKeepsAFrozenCeiling(t *testing.T) {
 	if kbps := v.play(0, 10); kbps != 2000 {
 		violation = fmt.Errorf("the ceiling is %d kbit/s, expected 2000", kbps)
 	}
-	require.ExpectedFailure(t, "full-restart-lowers-ceilings", violation)
+	require.ExpectedFailure(t, "full-restart-lowers-ceilings", `is 365 kbit/s`, violation)
 }
 
 func TestClocksFileOfAnotherClockOrBeyondTheProofLifetimeProvesNothing(t *testing.T) {

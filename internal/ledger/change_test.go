@@ -52,7 +52,7 @@ func TestCapBelowLowestFigureStaysPending(t *testing.T) {
 	}
 	w.runUntil(600)
 	requireWithin(t, "bill / lowest figure", w.bills[0]/float64(lowest), 0, 1)
-	require.ExpectedFailure(t, "lowest_cap_includes_sold_credit", checkRange("bill / lowest figure", w.bills[0]/float64(lowest), 0.9, 1))
+	require.ExpectedFailure(t, "lowest_cap_includes_sold_credit", `lowest figure is 0\.`, checkRange("bill / lowest figure", w.bills[0]/float64(lowest), 0.9, 1))
 	requireWithin(t, "spend ratio of the next window", w.computeSpendRatio(1), minSpendRatio, 1)
 }
 

@@ -21,5 +21,5 @@ func (w *world) checkReservedRatio(untilSeconds float64) error {
 
 func TestPlayersOfARemovedGateAreNoOverhead(t *testing.T) {
 	t.Parallel()
-	require.ExpectedFailure(t, "overhead_counts_viewers_twice", changeAfterRestart(t, player.Standard, setGates("")).checkReservedRatio(77))
+	require.ExpectedFailure(t, "overhead_counts_viewers_twice", `overhead / cap is 1\.`, changeAfterRestart(t, player.Standard, setGates("")).checkReservedRatio(77))
 }

@@ -55,7 +55,7 @@ func TestLowCapOfTheNextWindowRefusesNoJoinerOfThisOne(t *testing.T) {
 	next := w.getStatus(1)
 	requireWithin(t, "committed / cap of the next window", float64(next.Committed)/float64(next.Cap), 0.95, 1)
 	requireWithin(t, "playing viewers", float64(w.countPlaying()), 50, 200)
-	require.ExpectedFailure(t, "scheduled_cap_refuses_joiners", checkRange("playing viewers", float64(w.countPlaying()), 200, 200))
+	require.ExpectedFailure(t, "scheduled_cap_refuses_joiners", `playing viewers is [1-9]`, checkRange("playing viewers", float64(w.countPlaying()), 200, 200))
 }
 
 func TestLedgerOutageAtTheEndOfAWindowKeepsTheBitrate(t *testing.T) {
@@ -64,7 +64,7 @@ func TestLedgerOutageAtTheEndOfAWindowKeepsTheBitrate(t *testing.T) {
 	w.isCut[w.ledgers[0].name] = true
 	w.runUntil(300)
 	lowestKbps, _ := w.findKbpsRange(275, 300)
-	require.ExpectedFailure(t, "no_refunds_without_ledger", checkRange("lowest bitrate / earlier mean", lowestKbps/w.computeMeanKbps(200, 270), 0.85, 2))
+	require.ExpectedFailure(t, "no_refunds_without_ledger", `earlier mean is 0\.`, checkRange("lowest bitrate / earlier mean", lowestKbps/w.computeMeanKbps(200, 270), 0.85, 2))
 }
 
 func TestUnlistedPremiumPathwayStaysWithinTheCap(t *testing.T) {
@@ -76,7 +76,7 @@ func TestUnlistedPremiumPathwayStaysWithinTheCap(t *testing.T) {
 		}
 	}
 	w.runUntil(120)
-	require.ExpectedFailure(t, "unlisted_premium_pathway", checkRange("spend ratio", w.computeSpendRatio(1), 0, 1))
+	require.ExpectedFailure(t, "unlisted_premium_pathway", `spend ratio is [12]\.`, checkRange("spend ratio", w.computeSpendRatio(1), 0, 1))
 }
 
 func TestRestoreKeepsTheManifestFloorsOfARestartedEdge(t *testing.T) {
@@ -103,7 +103,7 @@ func TestSecondTabsStayWithinATightCap(t *testing.T) {
 	w.addSecondTabs()
 	w.runUntil(120)
 	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1.3)
-	require.ExpectedFailure(t, "second_tabs_take_no_seat", checkRange("spend ratio", w.computeSpendRatio(0), 0, 1))
+	require.ExpectedFailure(t, "second_tabs_take_no_seat", `spend ratio is 1\.`, checkRange("spend ratio", w.computeSpendRatio(0), 0, 1))
 }
 
 // Without the faults, the bitrate stays above 1,300 kbit/s. With the faults and a meter at each PoP, it stays above 1,400.
@@ -124,7 +124,7 @@ func TestBitrateRecoversFromEdgeFaultsWithAnUnmeteredPop(t *testing.T) {
 	partitionEdge(220, 226)
 	w.runUntil(360)
 	w.requireWithinCap()
-	require.ExpectedFailure(t, "edge_faults_with_unmetered_pop", checkRange("bitrate of the last 30 s", w.computeMeanKbps(330, 360), 1000, topKbps))
+	require.ExpectedFailure(t, "edge_faults_with_unmetered_pop", `30 s is \d{3}\.`, checkRange("bitrate of the last 30 s", w.computeMeanKbps(330, 360), 1000, topKbps))
 }
 
 // Every PoP has a correct meter. Without the restore, the spend ratio is 0.95.
@@ -141,5 +141,5 @@ func TestWindowOfARestoreSpendsItsCap(t *testing.T) {
 	require.NoError(t, w.proposeResume(restored.core))
 	w.runUntil(600)
 	w.requireWithinCap()
-	require.ExpectedFailure(t, "restore_overcounts_spend", checkRange("spend ratio", w.computeSpendRatio(0), 0.85, 1))
+	require.ExpectedFailure(t, "restore_overcounts_spend", `spend ratio is 0\.`, checkRange("spend ratio", w.computeSpendRatio(0), 0.85, 1))
 }

@@ -51,6 +51,6 @@ func TestJoinersOfACutOffEdgeReleaseNoFloorsOfPausedPlayers(t *testing.T) {
 	} {
 		// The edge admits 66 joiners.
 		requireWithin(t, name, spendRatio, 0.9, 1+66.0/500)
-		require.ExpectedFailure(t, "late_arrivals_release_paused_floors", checkRange(name, spendRatio, 0, 1))
+		require.ExpectedFailure(t, "late_arrivals_release_paused_floors", `spend ratio .* is 1\.`, checkRange(name, spendRatio, 0, 1))
 	}
 }

@@ -82,7 +82,7 @@ func TestHalfTheAudienceEscapesToPremiumAtOnce(t *testing.T) {
 	countRemaining := func() float64 {
 		return float64(len(slices.DeleteFunc(slices.Clone(w.viewers), func(v *viewer) bool { return v.path != roletest.AlphaPop })))
 	}
-	require.ExpectedFailure(t, "premium_evacuation_waits_for_seats", checkRange("viewers that have not moved after one report interval", countRemaining(), 0, 0))
+	require.ExpectedFailure(t, "premium_evacuation_waits_for_seats", `report interval is [1-9]`, checkRange("viewers that have not moved after one report interval", countRemaining(), 0, 0))
 	w.runUntil(106)
 	requireWithin(t, "viewers that have not moved after three report intervals", countRemaining(), 0, 0)
 }

@@ -88,7 +88,7 @@ func TestAbandonedSegmentsStayWithinCap(t *testing.T) {
 	}
 	w.runUntil(300)
 	w.requireWithinCap()
-	require.ExpectedFailure(t, "no_refunds_without_ledger", checkRange("spend ratio", w.computeSpendRatio(0), 0.9, 1))
+	require.ExpectedFailure(t, "no_refunds_without_ledger", `spend ratio is 0\.`, checkRange("spend ratio", w.computeSpendRatio(0), 0.9, 1))
 }
 
 func TestRestartedEdgeKeepsItsPredecessorsLiability(t *testing.T) {

@@ -29,5 +29,5 @@ func TestRepeatedEdgeKillsDoNotStarveTheCeilings(t *testing.T) {
 			requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1)
 		})
 	}
-	require.ExpectedFailure(t, "repeated_kills_strand_credit", checkRange("lowest bitrate", lowestKbps, 1200, 2400))
+	require.ExpectedFailure(t, "repeated_kills_strand_credit", `lowest bitrate is (\d|1[01])\d\d\.`, checkRange("lowest bitrate", lowestKbps, 1200, 2400))
 }

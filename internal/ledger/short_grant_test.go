@@ -15,7 +15,7 @@ func TestHeldCeilingsFallByOneRungWhileCreditIsShort(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkHeldCeilings(t, true))
 	// An edge without the ledger raises no ceiling either, but its sessions are not stale.
-	require.ExpectedFailure(t, "grant-without-a-reduced-step", checkHeldCeilings(t, false))
+	require.ExpectedFailure(t, "grant-without-a-reduced-step", `two rungs or more is [1-9]`, checkHeldCeilings(t, false))
 }
 
 // checkHeldCeilings returns an error if a ceiling that cannot rise falls to the floor. isStale is that of spendlimit.Proposal.

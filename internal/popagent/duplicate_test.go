@@ -38,7 +38,7 @@ func TestIsolatedDuplicatesOfAnEdgeAndItsAgentExceedAHeadroomOnlyByThatEdgesShar
 	if expected := [2]int64{headroom, headroom / 2}; grantedCounts != expected {
 		t.Errorf("the two sides grant %v tokens of a headroom of %d, expected %v", grantedCounts, headroom, expected)
 	}
-	require.ExpectedFailure(t, "duplicate-edge-and-agent", checkHeadroom(grantedCounts[0]+grantedCounts[1], headroom))
+	require.ExpectedFailure(t, "duplicate-edge-and-agent", `150 tokens`, checkHeadroom(grantedCounts[0]+grantedCounts[1], headroom))
 }
 
 // checkHeadroom returns an error if tokenCount exceeds headroom.

@@ -166,5 +166,5 @@ func TestAgentThatWasReplacedWhileCutOffExceedsAHeadroomOnlyByTheAddedEdgesShare
 	if highestCount != declaredHeadroom+addedShare || finalCount != addedShare {
 		t.Errorf("up to %d tokens for one window and %d at the end, expected %d and %d", highestCount, finalCount, declaredHeadroom+addedShare, addedShare)
 	}
-	require.ExpectedFailure(t, "outdated-agent-without-ledger", checkHeadroom(highestCount, declaredHeadroom))
+	require.ExpectedFailure(t, "outdated-agent-without-ledger", `160 tokens`, checkHeadroom(highestCount, declaredHeadroom))
 }

@@ -4,13 +4,13 @@ package promises
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/lab/require"
 )
 
 const (
@@ -27,22 +27,7 @@ func TestBillStaysJustWithinTheCapUnderFaults(t *testing.T) {
 }
 
 func checkBillIsNearCap(t *testing.T, r *record, minRatio float64) {
-	if err := findUnderspend(t, r, minRatio); err != nil {
-		t.Error(err)
-	}
-}
-
-// findUnderspend returns an error if the first window's bill is under minRatio of the cap. A bill over the cap fails t.
-func findUnderspend(t *testing.T, r *record, minRatio float64) error {
-	switch ratio := computeBills(r)[0] / r.Writes[0].CapDollars; {
-	case ratio > 1:
-		t.Errorf("the bill is %.4f of the cap", ratio)
-	case ratio < minRatio:
-		return fmt.Errorf("the bill is only %.4f of the cap, expected at least %g", ratio, minRatio)
-	default:
-		t.Logf("the bill is %.4f of the cap", ratio)
-	}
-	return nil
+	require.InRange(t, "the first window's bill / cap", computeBills(r)[0]/r.Writes[0].CapDollars, minRatio, 1)
 }
 
 // spendOneWindow injects faults into each role for as long as the money that they leave reserved can still be spent in the

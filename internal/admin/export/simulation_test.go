@@ -53,7 +53,7 @@ func TestExportMatchesTheSimulatedViewersAndTheLedgersSpend(t *testing.T) {
 
 func TestExportCountsJoinersWhoWaitAtSeveralEdges(t *testing.T) {
 	_, startupErrorMs := checkExport(t, surgeEvent)
-	require.ExpectedFailure(t, "start-up-time-across-edges", checkStartupError(startupErrorMs))
+	require.ExpectedFailure(t, "start-up-time-across-edges", `start-up time is off by -\d`, checkStartupError(startupErrorMs))
 }
 
 func checkStartupError(errorMs float64) error {

@@ -51,5 +51,5 @@ func TestCanaryUnderABindingCapHasTheBitrateOfActiveMode(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, compareWithActiveMode(t, "{preset: field}"))
 	require.NoError(t, compareWithActiveMode(t, "{preset: field, player_shares: {standard: 1}, integrations: [managed]}"))
-	require.ExpectedFailure(t, "canary-on-shared-playlists", compareWithActiveMode(t, "{preset: field, player_shares: {standard: 1}, disable_gates: true, shared_playlists: true}"))
+	require.ExpectedFailure(t, "canary-on-shared-playlists", `kbit/s steered`, compareWithActiveMode(t, "{preset: field, player_shares: {standard: 1}, disable_gates: true, shared_playlists: true}"))
 }

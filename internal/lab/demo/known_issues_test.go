@@ -56,7 +56,7 @@ func checkModuleOutcome(t *testing.T, scriptName, expectedOutcome, faultyOutcome
 
 func TestModuleKeepsADownloadWhileAllRequestsAreDelayed(t *testing.T) {
 	t.Parallel()
-	require.ExpectedFailure(t, "starved-network-process", checkModuleOutcome(t, "delayed-network.js", "kept", "abandoned"))
+	require.ExpectedFailure(t, "starved-network-process", `is .abandoned.`, checkModuleOutcome(t, "delayed-network.js", "kept", "abandoned"))
 }
 
 // expectUpstreamFault fails the test unless a player's own fault has caused violation. docs/players.md lists those faults.

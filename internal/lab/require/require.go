@@ -1,7 +1,11 @@
 // Package require has the assertions that the tests of several packages share. Only tests import it.
 package require
 
-import "testing"
+import (
+	"math"
+	"regexp"
+	"testing"
+)
 
 // NoError ends the test with err, unless err is nil.
 func NoError(t testing.TB, err error) {
@@ -11,14 +15,29 @@ func NoError(t testing.TB, err error) {
 	}
 }
 
-// ExpectedFailure marks one assertion of a test as failing because of the known issue issueName, a string literal that
-// the README lists under "Known issues". violation is the result of that assertion. The test fails if violation is nil,
-// so that a fix must remove both the mark and the entry. Every other assertion of the test applies as usual.
-func ExpectedFailure(t testing.TB, issueName string, violation error) {
+// InRange fails the test unless value is between lowest and highest. It logs value beside the limits in either case, so that
+// the log of a real-time test shows its margins.
+func InRange[Number ~int | ~int64 | ~float64](t testing.TB, name string, value, lowest, highest Number) {
 	t.Helper()
-	if violation == nil {
-		t.Errorf("known issue %q did not show: assert the correct behavior, and delete its entry in README.md", issueName)
-		return
+	report := t.Logf
+	if math.IsNaN(float64(value)) || value < lowest || value > highest {
+		report = t.Errorf
 	}
-	t.Logf("expected failure, known issue %q: %v", issueName, violation)
+	report("%s is %v, expected %v to %v", name, value, lowest, highest)
+}
+
+// ExpectedFailure marks one assertion of a test as failing because of the known issue issueName, a string literal that
+// the README lists under "Known issues". violation is the result of that assertion, which must not depend on real time.
+// The test fails if violation is nil, so that a fix must remove both the mark and the entry. It also fails unless the message
+// matches the regular expression symptomPattern, so that the mark hides no other error.
+func ExpectedFailure(t testing.TB, issueName, symptomPattern string, violation error) {
+	t.Helper()
+	switch {
+	case violation == nil:
+		t.Errorf("known issue %q did not show: assert the correct behavior, and delete its entry in README.md", issueName)
+	case !regexp.MustCompile(symptomPattern).MatchString(violation.Error()):
+		t.Errorf("%v; known issue %q explains only an error that matches %#q", violation, issueName, symptomPattern)
+	default:
+		t.Logf("expected failure, known issue %q: %v", issueName, violation)
+	}
 }

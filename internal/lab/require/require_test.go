@@ -3,6 +3,7 @@ package require
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -21,12 +22,23 @@ type failureRecorder struct {
 
 func (r *failureRecorder) Errorf(string, ...any) { r.hasFailed = true }
 
-func TestExpectedFailureFailsOnlyWithoutAViolation(t *testing.T) {
-	for _, violation := range []error{nil, errors.New("the bill exceeds the cap")} {
+func TestExpectedFailurePassesOnlyWithItsOwnSymptom(t *testing.T) {
+	symptom := errors.New("the bill is 0.7 of the cap")
+	for _, violation := range []error{symptom, nil, errors.New("the bill is 1.2 of the cap"), fs.ErrNotExist} {
 		recorder := &failureRecorder{TB: t}
-		ExpectedFailure(recorder, "example", violation)
-		if recorder.hasFailed != (violation == nil) {
+		ExpectedFailure(recorder, "example", `the bill is 0\.`, violation)
+		if recorder.hasFailed == errors.Is(violation, symptom) {
 			t.Errorf("violation = %v: hasFailed = %t", violation, recorder.hasFailed)
+		}
+	}
+}
+
+func TestInRangeFailsOutsideItsLimits(t *testing.T) {
+	for value, isExpectedToFail := range map[float64]bool{0.9: true, 1: false, 2: false, 2.1: true, math.NaN(): true} {
+		recorder := &failureRecorder{TB: t}
+		InRange(recorder, "example", value, 1, 2)
+		if recorder.hasFailed != isExpectedToFail {
+			t.Errorf("value = %v: hasFailed = %t", value, recorder.hasFailed)
 		}
 	}
 }

@@ -135,5 +135,5 @@ func TestEdgeWithoutAnyFileLearnsOverridesAndAdmitsJoinersWithoutALedger(t *test
 	t.Parallel()
 	require.NoError(t, runLossOfLedgersAndEdges(t, churningWorld+"budget: {cap_ratio: 5}"))
 	// Under a binding cap, the edges hold all of the shards' seats, and lose them.
-	require.ExpectedFailure(t, "seats_lost_with_edges", runLossOfLedgersAndEdges(t, churningWorld))
+	require.ExpectedFailure(t, "seats_lost_with_edges", `viewers joined`, runLossOfLedgersAndEdges(t, churningWorld))
 }

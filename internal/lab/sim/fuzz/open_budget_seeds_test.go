@@ -56,7 +56,7 @@ func TestHiddenMeterLagCommitsAtMostItsBytesTwice(t *testing.T) {
 func TestCreditReturnsAfterTheRestartOfAnEdge(t *testing.T) {
 	t.Parallel()
 	violations := collectViolations(t, "the edges hold a rate of", addRetiredPopPlans(listIdealPlans(95904)))
-	require.ExpectedFailure(t, "repeated_kills_strand_credit", violations)
+	require.ExpectedFailure(t, "repeated_kills_strand_credit", `the edges hold a rate of`, violations)
 	for line := range strings.Lines(fmt.Sprint(violations)) {
 		_, figures, _ := strings.Cut(line, "the edges hold a rate of ")
 		var heldRate, usableRate float64

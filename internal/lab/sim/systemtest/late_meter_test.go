@@ -27,5 +27,5 @@ cluster: {edges: 2, shards: 1}
 	if result.RefusedJoinRatio > 0.02 {
 		violation = fmt.Errorf("%.1f%% of the joins are refused, expected at most 2%%", 100*result.RefusedJoinRatio)
 	}
-	require.ExpectedFailure(t, "late_meters_lock_out_short_sessions", violation)
+	require.ExpectedFailure(t, "late_meters_lock_out_short_sessions", `of the joins are refused`, violation)
 }

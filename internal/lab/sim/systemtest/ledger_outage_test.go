@@ -36,7 +36,7 @@ func TestLedgerOutageAcrossWindowsKeepsTheBitrate(t *testing.T) {
 	if during := computeMean(result, 320, 430, getBitrate); during < 0.85*before {
 		violation = fmt.Errorf("the bitrate is %.0f kbit/s in the second window of the outage, expected at least 85%% of %.0f", during, before)
 	}
-	require.ExpectedFailure(t, "no_refunds_without_ledger", violation)
+	require.ExpectedFailure(t, "no_refunds_without_ledger", `the bitrate is [1-9]`, violation)
 }
 
 // The ledger's last target bitrate rests on bids from before the aggregators' pause, so it becomes too old for a plan before the

@@ -175,5 +175,5 @@ func TestCeilingsOfJoinersDoNotDependOnTheNumberOfEdges(t *testing.T) {
 	if few, many := measureMeanKbps(3), measureMeanKbps(30); many < 0.9*few {
 		violation = fmt.Errorf("joiners get %.0f kbit/s from 30 edges, expected at least 0.9 of the %.0f from 3", many, few)
 	}
-	require.ExpectedFailure(t, "many-edges-lower-arrivals", violation)
+	require.ExpectedFailure(t, "many-edges-lower-arrivals", `joiners get \d+ kbit/s`, violation)
 }

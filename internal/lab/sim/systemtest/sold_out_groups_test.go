@@ -30,5 +30,5 @@ func TestSoldOutGroupsStayWithinTheCapAfterAPause(t *testing.T) {
 	if result.SpendRatio > 1 {
 		violation = fmt.Errorf("the bill is %.2f of the cap", result.SpendRatio)
 	}
-	require.ExpectedFailure(t, "groups_at_the_lowest_rung", violation)
+	require.ExpectedFailure(t, "groups_at_the_lowest_rung", `the bill is 1\.`, violation)
 }
