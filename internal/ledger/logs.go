@@ -120,7 +120,7 @@ func (m *meter) computeLoggedCost(logs *linesample.Set, key linesample.Key, byte
 }
 
 func (m *meter) isClosedToLogs(window topology.BudgetWindow) bool {
-	return window < linesample.FindFirstRetainedWindow(m.checkpoint, m.model.Topology.Windows)
+	return window < m.firstOpenLogWindow
 }
 
 // findPopSpend returns nil if spend has no entry for pop.
