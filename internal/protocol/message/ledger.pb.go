@@ -516,9 +516,11 @@ type Receipt struct {
 	// silent is the part of floor_rate whose sessions did not report, with the latest time until which one of them may resume.
 	Silent *SilentFloors `protobuf:"bytes,17,opt,name=silent,proto3" json:"silent,omitempty"`
 	// idle_rate is the charges of the other PoPs whose counters stand still, as after a drain.
-	IdleRate      int64 `protobuf:"varint,18,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IdleRate int64 `protobuf:"varint,18,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
+	// uncounted_micros is the rest of the window's spend that no later reading can show.
+	UncountedMicros int64 `protobuf:"varint,19,opt,name=uncounted_micros,json=uncountedMicros,proto3" json:"uncounted_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -628,6 +630,13 @@ func (x *Receipt) GetIdleRate() int64 {
 	return 0
 }
 
+func (x *Receipt) GetUncountedMicros() int64 {
+	if x != nil {
+		return x.UncountedMicros
+	}
+	return 0
+}
+
 // RebuiltAccounts replaces the money that a halted ledger's log records by what the receipts and the meters show.
 type RebuiltAccounts struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -727,6 +736,8 @@ type MeterState struct {
 	// unattributed is the credit on which no edge has reported.
 	Unattributed []*Estimate       `protobuf:"bytes,31,rep,name=unattributed,proto3" json:"unattributed,omitempty"`
 	Audience     *AudienceEstimate `protobuf:"bytes,32,opt,name=audience,proto3" json:"audience,omitempty"`
+	// resumed_at_ms is the time of the last resume. The bound of its window includes all bytes before that time.
+	ResumedAtMs int64 `protobuf:"varint,33,opt,name=resumed_at_ms,json=resumedAtMs,proto3" json:"resumed_at_ms,omitempty"`
 	// The logs of all windows before first_open_log_window are counted, so the replicas delete their samples. Earlier releases lack it.
 	FirstOpenLogWindow *int64 `protobuf:"zigzag64,60,opt,name=first_open_log_window,json=firstOpenLogWindow,proto3,oneof" json:"first_open_log_window,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -805,6 +816,13 @@ func (x *MeterState) GetAudience() *AudienceEstimate {
 	return nil
 }
 
+func (x *MeterState) GetResumedAtMs() int64 {
+	if x != nil {
+		return x.ResumedAtMs
+	}
+	return 0
+}
+
 func (x *MeterState) GetFirstOpenLogWindow() int64 {
 	if x != nil && x.FirstOpenLogWindow != nil {
 		return *x.FirstOpenLogWindow
@@ -837,6 +855,8 @@ type PopMeter struct {
 	ShortfallMicros int64 `protobuf:"varint,23,opt,name=shortfall_micros,json=shortfallMicros,proto3" json:"shortfall_micros,omitempty"`
 	// logged_bytes is the counter of a PoP whose log is its meter.
 	LoggedBytes int64 `protobuf:"varint,24,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
+	// log_start_ms is the time from which the log is the meter.
+	LogStartMs int64 `protobuf:"varint,25,opt,name=log_start_ms,json=logStartMs,proto3" json:"log_start_ms,omitempty"`
 	// logged_requests is the lines of logged_bytes that had a fee.
 	LoggedRequests int64 `protobuf:"varint,300,opt,name=logged_requests,json=loggedRequests,proto3" json:"logged_requests,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -978,6 +998,13 @@ func (x *PopMeter) GetLoggedBytes() int64 {
 	return 0
 }
 
+func (x *PopMeter) GetLogStartMs() int64 {
+	if x != nil {
+		return x.LogStartMs
+	}
+	return 0
+}
+
 func (x *PopMeter) GetLoggedRequests() int64 {
 	if x != nil {
 		return x.LoggedRequests
@@ -989,8 +1016,10 @@ func (x *PopMeter) GetLoggedRequests() int64 {
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// active_rate is their last sum. peak_rate is its highest value since the oldest unmeasured SilentFloors of the PoP.
-	ActiveRate    int64 `protobuf:"varint,1,opt,name=active_rate,json=activeRate,proto3" json:"active_rate,omitempty"`
-	PeakRate      int64 `protobuf:"varint,3,opt,name=peak_rate,json=peakRate,proto3" json:"peak_rate,omitempty"`
+	ActiveRate int64 `protobuf:"varint,1,opt,name=active_rate,json=activeRate,proto3" json:"active_rate,omitempty"`
+	// entries is only in the states of release 5a9f0395. Each had fallen silent by its until_ms, and no meter had measured it.
+	Entries       []*SilentFloors `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	PeakRate      int64           `protobuf:"varint,3,opt,name=peak_rate,json=peakRate,proto3" json:"peak_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1061,13 @@ func (x *Silence) GetActiveRate() int64 {
 	return 0
 }
 
+func (x *Silence) GetEntries() []*SilentFloors {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 func (x *Silence) GetPeakRate() int64 {
 	if x != nil {
 		return x.PeakRate
@@ -1042,11 +1078,14 @@ func (x *Silence) GetPeakRate() int64 {
 // AudienceEstimate is what the ledger knows of the sessions beyond the shards' reports.
 type AudienceEstimate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// active_rate, duplicate and joiners are only in the states of release 5a9f0395. A replay prints the fields in this order.
+	ActiveRate int64 `protobuf:"varint,1,opt,name=active_rate,json=activeRate,proto3" json:"active_rate,omitempty"`
 	// viewer_count is the last sum of Audience.viewer_count.
 	ViewerCount int64 `protobuf:"varint,2,opt,name=viewer_count,json=viewerCount,proto3" json:"viewer_count,omitempty"`
 	// silent and silent_manifests are the sessions that have stopped reporting, oldest first.
 	Silent          []*SilentFloors `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`
 	SilentManifests []*SilentFloors `protobuf:"bytes,14,rep,name=silent_manifests,json=silentManifests,proto3" json:"silent_manifests,omitempty"`
+	Duplicate       *SilentFloors   `protobuf:"bytes,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// manifest_count and manifest_rate are the arrivals with manifests, less their expected departures.
 	ManifestCount float64 `protobuf:"fixed64,5,opt,name=manifest_count,json=manifestCount,proto3" json:"manifest_count,omitempty"`
 	ManifestRate  float64 `protobuf:"fixed64,6,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
@@ -1056,7 +1095,8 @@ type AudienceEstimate struct {
 	ManifestPeak   *RecentPeak `protobuf:"bytes,9,opt,name=manifest_peak,json=manifestPeak,proto3" json:"manifest_peak,omitempty"`
 	ViewerPeak     *RecentPeak `protobuf:"bytes,10,opt,name=viewer_peak,json=viewerPeak,proto3" json:"viewer_peak,omitempty"`
 	// The rates, and those of the PoPs' meters, are at the costs of settings_version.
-	SettingsVersion uint64 `protobuf:"varint,20,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	SettingsVersion uint64          `protobuf:"varint,20,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	Joiners         []*SilentFloors `protobuf:"bytes,11,rep,name=joiners,proto3" json:"joiners,omitempty"`
 	// idle_peak is that of BudgetTerms.idle_length_ms.
 	IdlePeak *RecentPeak `protobuf:"bytes,12,opt,name=idle_peak,json=idlePeak,proto3" json:"idle_peak,omitempty"`
 	// floor_peak is that of Audience.floor_rate.
@@ -1099,6 +1139,13 @@ func (*AudienceEstimate) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
+func (x *AudienceEstimate) GetActiveRate() int64 {
+	if x != nil {
+		return x.ActiveRate
+	}
+	return 0
+}
+
 func (x *AudienceEstimate) GetViewerCount() int64 {
 	if x != nil {
 		return x.ViewerCount
@@ -1116,6 +1163,13 @@ func (x *AudienceEstimate) GetSilent() []*SilentFloors {
 func (x *AudienceEstimate) GetSilentManifests() []*SilentFloors {
 	if x != nil {
 		return x.SilentManifests
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetDuplicate() *SilentFloors {
+	if x != nil {
+		return x.Duplicate
 	}
 	return nil
 }
@@ -1167,6 +1221,13 @@ func (x *AudienceEstimate) GetSettingsVersion() uint64 {
 		return x.SettingsVersion
 	}
 	return 0
+}
+
+func (x *AudienceEstimate) GetJoiners() []*SilentFloors {
+	if x != nil {
+		return x.Joiners
+	}
+	return nil
 }
 
 func (x *AudienceEstimate) GetIdlePeak() *RecentPeak {
@@ -1452,9 +1513,11 @@ type WindowSpend struct {
 	// provider_requests is the requests whose fees the higher of provider_micros and logged_micros includes.
 	ProviderRequests []int64 `protobuf:"varint,300,rep,packed,name=provider_requests,json=providerRequests,proto3" json:"provider_requests,omitempty"`
 	// declared_pops is empty once the window takes no more log lines.
-	DeclaredPops  []*PopSpend `protobuf:"bytes,6,rep,name=declared_pops,json=declaredPops,proto3" json:"declared_pops,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeclaredPops []*PopSpend `protobuf:"bytes,6,rep,name=declared_pops,json=declaredPops,proto3" json:"declared_pops,omitempty"`
+	// unattributed_micros is the part of bound_micros that is an estimate for any PoP.
+	UnattributedMicros int64 `protobuf:"varint,8,opt,name=unattributed_micros,json=unattributedMicros,proto3" json:"unattributed_micros,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WindowSpend) Reset() {
@@ -1550,6 +1613,13 @@ func (x *WindowSpend) GetDeclaredPops() []*PopSpend {
 	return nil
 }
 
+func (x *WindowSpend) GetUnattributedMicros() int64 {
+	if x != nil {
+		return x.UnattributedMicros
+	}
+	return 0
+}
+
 // PopSpend is what the meter and the logs of one declared PoP show of one budget window.
 type PopSpend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1561,8 +1631,14 @@ type PopSpend struct {
 	// The requests count only while they have a fee.
 	MeteredRequests int64 `protobuf:"varint,300,opt,name=metered_requests,json=meteredRequests,proto3" json:"metered_requests,omitempty"`
 	LoggedRequests  int64 `protobuf:"varint,301,opt,name=logged_requests,json=loggedRequests,proto3" json:"logged_requests,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// bound_micros is the PoP's part of WindowSpend.bound_micros. Earlier releases lack it.
+	BoundMicros int64 `protobuf:"varint,6,opt,name=bound_micros,json=boundMicros,proto3" json:"bound_micros,omitempty"`
+	// The log_metered fields are the part of the metered ones that the lines since PopMeter.log_start_ms have added.
+	LogMeteredBytes    int64 `protobuf:"varint,7,opt,name=log_metered_bytes,json=logMeteredBytes,proto3" json:"log_metered_bytes,omitempty"`
+	LogMeteredMicros   int64 `protobuf:"varint,8,opt,name=log_metered_micros,json=logMeteredMicros,proto3" json:"log_metered_micros,omitempty"`
+	LogMeteredRequests int64 `protobuf:"varint,302,opt,name=log_metered_requests,json=logMeteredRequests,proto3" json:"log_metered_requests,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PopSpend) Reset() {
@@ -1640,6 +1716,34 @@ func (x *PopSpend) GetMeteredRequests() int64 {
 func (x *PopSpend) GetLoggedRequests() int64 {
 	if x != nil {
 		return x.LoggedRequests
+	}
+	return 0
+}
+
+func (x *PopSpend) GetBoundMicros() int64 {
+	if x != nil {
+		return x.BoundMicros
+	}
+	return 0
+}
+
+func (x *PopSpend) GetLogMeteredBytes() int64 {
+	if x != nil {
+		return x.LogMeteredBytes
+	}
+	return 0
+}
+
+func (x *PopSpend) GetLogMeteredMicros() int64 {
+	if x != nil {
+		return x.LogMeteredMicros
+	}
+	return 0
+}
+
+func (x *PopSpend) GetLogMeteredRequests() int64 {
+	if x != nil {
+		return x.LogMeteredRequests
 	}
 	return 0
 }
@@ -2017,7 +2121,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\arebuilt\x18\x04 \x01(\v2\x16.steer.RebuiltAccountsR\arebuilt\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1d\n" +
 	"\n" +
-	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xa0\x03\n" +
+	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xcb\x03\n" +
 	"\aReceipt\x12\x1e\n" +
 	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12,\n" +
 	"\x12spent_bound_micros\x18\x02 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
@@ -2032,7 +2136,8 @@ const file_ledger_proto_rawDesc = "" +
 	"stuck_pops\x18\x0f \x03(\rR\tstuckPops\x12!\n" +
 	"\fstuck_micros\x18\x10 \x01(\x03R\vstuckMicros\x12+\n" +
 	"\x06silent\x18\x11 \x01(\v2\x13.steer.SilentFloorsR\x06silent\x12\x1b\n" +
-	"\tidle_rate\x18\x12 \x01(\x03R\bidleRateJ\x04\b\x04\x10\x05J\x04\b\n" +
+	"\tidle_rate\x18\x12 \x01(\x03R\bidleRate\x12)\n" +
+	"\x10uncounted_micros\x18\x13 \x01(\x03R\x0funcountedMicrosJ\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\v\"\x8b\x02\n" +
 	"\x0fRebuiltAccounts\x12,\n" +
 	"\x12spent_bound_micros\x18\x01 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
@@ -2041,7 +2146,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05meter\x18\x04 \x01(\v2\x11.steer.MeterStateR\x05meter\x12)\n" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12*\n" +
 	"\baccounts\x18\x06 \x03(\v2\x0e.steer.AccountR\baccounts\x12#\n" +
-	"\raudience_rate\x18\a \x01(\x03R\faudienceRateJ\x04\b\x03\x10\x04\"\xeb\x02\n" +
+	"\raudience_rate\x18\a \x01(\x03R\faudienceRateJ\x04\b\x03\x10\x04\"\x8f\x03\n" +
 	"\n" +
 	"MeterState\x12#\n" +
 	"\rcheckpoint_ms\x18\x01 \x01(\x03R\fcheckpointMs\x12#\n" +
@@ -2049,9 +2154,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\awindows\x18\x04 \x03(\v2\x12.steer.WindowSpendR\awindows\x12#\n" +
 	"\rkeeps_history\x18\x1e \x01(\bR\fkeepsHistory\x123\n" +
 	"\funattributed\x18\x1f \x03(\v2\x0f.steer.EstimateR\funattributed\x123\n" +
-	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudience\x126\n" +
+	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudience\x12\"\n" +
+	"\rresumed_at_ms\x18! \x01(\x03R\vresumedAtMs\x126\n" +
 	"\x15first_open_log_window\x18< \x01(\x12H\x00R\x12firstOpenLogWindow\x88\x01\x01B\x18\n" +
-	"\x16_first_open_log_windowJ\x04\b\x03\x10\x04\"\xa3\x05\n" +
+	"\x16_first_open_log_windowJ\x04\b\x03\x10\x04\"\xc5\x05\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12)\n" +
 	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12>\n" +
@@ -2068,17 +2174,23 @@ const file_ledger_proto_rawDesc = "" +
 	"\tmanifests\x18\x15 \x01(\v2\x0e.steer.SilenceR\tmanifests\x12!\n" +
 	"\fshifted_rate\x18\x16 \x01(\x01R\vshiftedRate\x12)\n" +
 	"\x10shortfall_micros\x18\x17 \x01(\x03R\x0fshortfallMicros\x12!\n" +
-	"\flogged_bytes\x18\x18 \x01(\x03R\vloggedBytes\x12(\n" +
+	"\flogged_bytes\x18\x18 \x01(\x03R\vloggedBytes\x12 \n" +
+	"\flog_start_ms\x18\x19 \x01(\x03R\n" +
+	"logStartMs\x12(\n" +
 	"\x0flogged_requests\x18\xac\x02 \x01(\x03R\x0eloggedRequestsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
-	"\x10\r\"M\n" +
+	"\x10\r\"v\n" +
 	"\aSilence\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
-	"activeRate\x12\x1b\n" +
-	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRateJ\x04\b\x02\x10\x03\"\xad\x05\n" +
-	"\x10AudienceEstimate\x12!\n" +
+	"activeRate\x12-\n" +
+	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\x12\x1b\n" +
+	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRate\"\x9e\x06\n" +
+	"\x10AudienceEstimate\x12\x1f\n" +
+	"\vactive_rate\x18\x01 \x01(\x03R\n" +
+	"activeRate\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12+\n" +
 	"\x06silent\x18\x03 \x03(\v2\x13.steer.SilentFloorsR\x06silent\x12>\n" +
-	"\x10silent_manifests\x18\x0e \x03(\v2\x13.steer.SilentFloorsR\x0fsilentManifests\x12%\n" +
+	"\x10silent_manifests\x18\x0e \x03(\v2\x13.steer.SilentFloorsR\x0fsilentManifests\x121\n" +
+	"\tduplicate\x18\x04 \x01(\v2\x13.steer.SilentFloorsR\tduplicate\x12%\n" +
 	"\x0emanifest_count\x18\x05 \x01(\x01R\rmanifestCount\x12#\n" +
 	"\rmanifest_rate\x18\x06 \x01(\x01R\fmanifestRate\x12'\n" +
 	"\x0fdeparture_count\x18\a \x01(\x01R\x0edepartureCount\x12%\n" +
@@ -2087,14 +2199,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\vviewer_peak\x18\n" +
 	" \x01(\v2\x11.steer.RecentPeakR\n" +
 	"viewerPeak\x12)\n" +
-	"\x10settings_version\x18\x14 \x01(\x04R\x0fsettingsVersion\x12.\n" +
+	"\x10settings_version\x18\x14 \x01(\x04R\x0fsettingsVersion\x12-\n" +
+	"\ajoiners\x18\v \x03(\v2\x13.steer.SilentFloorsR\ajoiners\x12.\n" +
 	"\tidle_peak\x18\f \x01(\v2\x11.steer.RecentPeakR\bidlePeak\x120\n" +
 	"\n" +
 	"floor_peak\x18\r \x01(\v2\x11.steer.RecentPeakR\tfloorPeak\x120\n" +
 	"\n" +
 	"gated_peak\x18\x0f \x01(\v2\x11.steer.RecentPeakR\tgatedPeak\x120\n" +
 	"\n" +
-	"shown_peak\x18\x10 \x01(\v2\x11.steer.RecentPeakR\tshownPeakJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05J\x04\b\v\x10\f\"\xe6\x01\n" +
+	"shown_peak\x18\x10 \x01(\v2\x11.steer.RecentPeakR\tshownPeak\"\xe6\x01\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12 \n" +
@@ -2116,7 +2229,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06micros\x18\x03 \x01(\x03R\x06micros\x12\x1f\n" +
 	"\vused_micros\x18\x04 \x01(\x03R\n" +
 	"usedMicros\x12%\n" +
-	"\x0emodeled_micros\x18\x06 \x01(\x03R\rmodeledMicrosJ\x04\b\x05\x10\x06\"\xf7\x02\n" +
+	"\x0emodeled_micros\x18\x06 \x01(\x03R\rmodeledMicrosJ\x04\b\x05\x10\x06\"\xa8\x03\n" +
 	"\vWindowSpend\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x12R\x06window\x12!\n" +
 	"\fbound_micros\x18\x02 \x01(\x03R\vboundMicros\x12%\n" +
@@ -2126,7 +2239,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\rlogged_micros\x18= \x03(\x03R\floggedMicros\x12%\n" +
 	"\x0echannel_micros\x18> \x03(\x03R\rchannelMicros\x12,\n" +
 	"\x11provider_requests\x18\xac\x02 \x03(\x03R\x10providerRequests\x124\n" +
-	"\rdeclared_pops\x18\x06 \x03(\v2\x0f.steer.PopSpendR\fdeclaredPopsJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\x86\x02\n" +
+	"\rdeclared_pops\x18\x06 \x03(\v2\x0f.steer.PopSpendR\fdeclaredPops\x12/\n" +
+	"\x13unattributed_micros\x18\b \x01(\x03R\x12unattributedMicrosJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xb6\x03\n" +
 	"\bPopSpend\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12#\n" +
 	"\rmetered_bytes\x18\x02 \x01(\x03R\fmeteredBytes\x12%\n" +
@@ -2134,7 +2248,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\flogged_bytes\x18\x04 \x01(\x03R\vloggedBytes\x12#\n" +
 	"\rlogged_micros\x18\x05 \x01(\x03R\floggedMicros\x12*\n" +
 	"\x10metered_requests\x18\xac\x02 \x01(\x03R\x0fmeteredRequests\x12(\n" +
-	"\x0flogged_requests\x18\xad\x02 \x01(\x03R\x0eloggedRequests\"\xe6\x01\n" +
+	"\x0flogged_requests\x18\xad\x02 \x01(\x03R\x0eloggedRequests\x12!\n" +
+	"\fbound_micros\x18\x06 \x01(\x03R\vboundMicros\x12*\n" +
+	"\x11log_metered_bytes\x18\a \x01(\x03R\x0flogMeteredBytes\x12,\n" +
+	"\x12log_metered_micros\x18\b \x01(\x03R\x10logMeteredMicros\x121\n" +
+	"\x14log_metered_requests\x18\xae\x02 \x01(\x03R\x12logMeteredRequests\"\xe6\x01\n" +
 	"\vSpendPeriod\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12%\n" +
@@ -2234,28 +2352,31 @@ var file_ledger_proto_depIdxs = []int32{
 	23, // 21: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
 	9,  // 22: steer.PopMeter.floors:type_name -> steer.Silence
 	9,  // 23: steer.PopMeter.manifests:type_name -> steer.Silence
-	11, // 24: steer.AudienceEstimate.silent:type_name -> steer.SilentFloors
-	11, // 25: steer.AudienceEstimate.silent_manifests:type_name -> steer.SilentFloors
-	12, // 26: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
-	12, // 27: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
-	12, // 28: steer.AudienceEstimate.idle_peak:type_name -> steer.RecentPeak
-	12, // 29: steer.AudienceEstimate.floor_peak:type_name -> steer.RecentPeak
-	12, // 30: steer.AudienceEstimate.gated_peak:type_name -> steer.RecentPeak
-	12, // 31: steer.AudienceEstimate.shown_peak:type_name -> steer.RecentPeak
-	15, // 32: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	24, // 33: steer.Account.slice:type_name -> steer.Slice
-	22, // 34: steer.Account.liability:type_name -> steer.Schedule
-	25, // 35: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 36: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 37: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	16, // 38: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	17, // 39: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	21, // 40: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	11, // 24: steer.Silence.entries:type_name -> steer.SilentFloors
+	11, // 25: steer.AudienceEstimate.silent:type_name -> steer.SilentFloors
+	11, // 26: steer.AudienceEstimate.silent_manifests:type_name -> steer.SilentFloors
+	11, // 27: steer.AudienceEstimate.duplicate:type_name -> steer.SilentFloors
+	12, // 28: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
+	12, // 29: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
+	11, // 30: steer.AudienceEstimate.joiners:type_name -> steer.SilentFloors
+	12, // 31: steer.AudienceEstimate.idle_peak:type_name -> steer.RecentPeak
+	12, // 32: steer.AudienceEstimate.floor_peak:type_name -> steer.RecentPeak
+	12, // 33: steer.AudienceEstimate.gated_peak:type_name -> steer.RecentPeak
+	12, // 34: steer.AudienceEstimate.shown_peak:type_name -> steer.RecentPeak
+	15, // 35: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	24, // 36: steer.Account.slice:type_name -> steer.Slice
+	22, // 37: steer.Account.liability:type_name -> steer.Schedule
+	25, // 38: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 39: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 40: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	16, // 41: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	17, // 42: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	21, // 43: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
