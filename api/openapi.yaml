@@ -290,6 +290,10 @@ paths:
           in: query
           description: The requested channel, if the gate has no grant. The token must then be for this channel and for a region that uses the PoP.
           schema: {type: string}
+        - name: late
+          in: query
+          description: Repeats an admission whose first segment can no longer be withheld. The token then only names the session, and need not be valid.
+          schema: {type: integer, enum: [1]}
       responses:
         "204":
           description: The session is admitted. If its first segment is served over 1 s after this request, ask again. Each request counts as an arrival, so ask about no other segment.

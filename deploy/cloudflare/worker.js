@@ -156,6 +156,9 @@ export class Session extends DurableObject {
 // Returns a response whose headers can be changed.
 async function buildResponse(request, env) {
   const sessionName = new URL(request.url).pathname.match(/^\/s\/([0-9a-f]{16})/)?.[1];
+  if (!['GET', 'HEAD', 'OPTIONS'].includes(request.method)) {
+    return new Response(null, {status: 405});
+  }
   if (request.method === 'OPTIONS' || !sessionName) {
     return new Response(null, {status: sessionName ? 204 : 404});
   }

@@ -214,6 +214,9 @@ func (p *pop) checkCommonBehavior(t *testing.T) {
 	preflight := v.sendRequest(http.MethodOptions, "/live/all.mp4", "Origin", "https://site.example", "Access-Control-Request-Headers", "cmcd-request")
 	v.expectEqual("allowed headers", preflight.header["Access-Control-Allow-Headers"], "[cmcd-request]")
 	v.expectEqual("lifetime of a preflight", preflight.header["Access-Control-Max-Age"], "[86400]")
+	for _, method := range []string{http.MethodPut, http.MethodPost, http.MethodDelete} {
+		v.expectEqual("status of "+method, v.sendRequest(method, "/live/all.mp4").status, http.StatusMethodNotAllowed)
+	}
 	v.expectEqual("held playlist", v.get("/live/held.m3u8?_HLS_msn=4").body, master.body+"_HLS_msn=4")
 	v.expectEqual("CMSD", v.get("/dash/1.m4s").header.Get("CMSD-Dynamic"), `"steer";mb=364`)
 	v.expectEqual("status of an unknown rendition", v.get("/live/7500/1.m4s").status, http.StatusNotFound)

@@ -112,7 +112,8 @@ func (t *arrivalTracker) start(admission *gate.Admission) (finish func(), isCoun
 	return func() { sent <- time.Now() }, true
 }
 
-// keepCounted repeats admission until it covers the time that sent delivers, or that time has left every window.
+// keepCounted repeats admission until it covers the time that sent delivers, or that time has left every window. A viewer that
+// reads slowly can delay that time, so the pop-agent refuses a late arrival only for lack of headroom.
 func (t *arrivalTracker) keepCounted(admission *gate.Admission, sent <-chan time.Time) {
 	var sentAt time.Time
 	isDone := func() bool {
@@ -127,7 +128,7 @@ func (t *arrivalTracker) keepCounted(admission *gate.Admission, sent <-chan time
 			break
 		}
 		expiresAt := time.Now().Add(gate.AdmissionLifetime)
-		if _, err := t.requestAdmission(context.Background(), admission.Query); err == nil {
+		if _, err := t.requestAdmission(context.Background(), admission.Query+"&late=1"); err == nil {
 			t.mutex.Lock()
 			admission.ExpiresAt = expiresAt
 			t.mutex.Unlock()

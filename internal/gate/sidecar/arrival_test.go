@@ -2,6 +2,7 @@ package sidecar
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,9 +14,10 @@ import (
 // trackerFixture is a tracker with one arrival, and its pop-agent.
 type trackerFixture struct {
 	arrivalTracker
-	finish       func()
-	isAgentFull  atomic.Bool
-	requestCount atomic.Int64
+	finish         func()
+	isAgentFull    atomic.Bool
+	isTokenExpired atomic.Bool
+	requestCount   atomic.Int64
 	// admittedAtMs is the Unix time of the last admission.
 	admittedAtMs atomic.Int64
 }
@@ -23,8 +25,11 @@ type trackerFixture struct {
 func runTracker(t *testing.T, test func(t *testing.T, f *trackerFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &trackerFixture{}
-		f.requestAdmission = func(context.Context, string) (bool, error) {
+		f.requestAdmission = func(_ context.Context, query string) (bool, error) {
 			f.requestCount.Add(1)
+			if f.isTokenExpired.Load() && !strings.Contains(query, "&late=") {
+				return false, gate.ErrInvalidToken
+			}
 			if f.isAgentFull.Load() {
 				return false, errNoAnswer
 			}
@@ -58,6 +63,17 @@ func TestLateArrivalCountsUntilItIsSent(t *testing.T) {
 		synctest.Wait()
 		if age := time.Since(time.UnixMilli(f.admittedAtMs.Load())); age > gate.AdmissionLifetime || f.hasUncounted() {
 			t.Errorf("the last admission is %v old and hasUncounted is %t, expected that it covers the arrival", age, f.hasUncounted())
+		}
+	})
+}
+
+func TestStalledViewerWithAnExpiredTokenBlocksNoAdmission(t *testing.T) {
+	runTracker(t, func(t *testing.T, f *trackerFixture) {
+		defer f.finish()
+		f.isTokenExpired.Store(true)
+		time.Sleep(time.Minute)
+		if f.hasUncounted() {
+			t.Error("hasUncounted is true, although the pop-agent has headroom")
 		}
 	})
 }

@@ -49,7 +49,14 @@ func newAdmissionHandler(options admissionOptions) pki.ScopedHandler {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
-		state, isValid := tokens.Verify([]byte(parameters.Get("token")))
+		token := parameters.Get("token")
+		state, isValid := tokens.Verify([]byte(token))
+		// The first segment of a late arrival has left the gate, so it counts even if its token has since expired or lost its key.
+		isLate := parameters.Has("late")
+		if isLate {
+			_, err = fmt.Sscanf(token, "%16x", &state.Session)
+			isLate = err == nil
+		}
 		grant, err := gate.VerifyGrant(parameters.Get("grant"), t.Pops[pop].Name, options.Secrets.ListGateKeys(t.Deployment.Pops[pop].Provider)...)
 		if err == nil && grant.Session == fmt.Sprintf("%016x", state.Session) {
 			applyGrant(&state, pop, &grant)
@@ -63,7 +70,7 @@ func newAdmissionHandler(options admissionOptions) pki.ScopedHandler {
 		}
 		var isAdmitted, hasBitrateLimit bool
 		options.Do(func(now clock.Millis, agent Agent) {
-			isValid = isValid && now < state.ExpiresAt
+			isValid, isPaid = isLate || isValid && now < state.ExpiresAt, isLate || isPaid
 			// A move in the future is from a clock that has since been corrected.
 			age := now - state.MovedAt
 			isDirected := state.Path == pop && age >= -clock.MaxSkew && age <= directedTimeout

@@ -68,6 +68,10 @@ func TestAdmission(t *testing.T) {
 		{"expired token", first, expiredToken, "", http.StatusForbidden},
 		{"expired token of a renewed session", second, expiredToken, signGrant("1", provider, now), http.StatusNoContent},
 		{"expired token with its first grant", second, expiredToken, signGrant("1", provider, 0), http.StatusForbidden},
+		{"late arrival with an expired token", first, expiredToken + "&late=1", "", http.StatusNoContent},
+		{"late arrival whose key is retired", second, token[:20] + "&late=1", signGrant("1", provider, now), http.StatusNoContent},
+		{"late arrival without headroom", second, expiredToken + "&late=1", "", http.StatusTooManyRequests},
+		{"late arrival without a session", first, "none&late=1", "", http.StatusForbidden},
 		{"gate state as token", first, sign(playback.GateState, 1, 0, now, now+clock.Hour), "", http.StatusForbidden},
 		{"unknown PoP", "nowhere", token, "", http.StatusBadRequest},
 	} {
