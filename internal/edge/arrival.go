@@ -46,7 +46,7 @@ func (t *tokenTable) newArrivalLimit(pop topology.PopID, kbps uint32) arrivalLim
 // RecordPeerState implements polling.Core.
 func (e *Edge) RecordPeerState(now clock.Millis, state *playback.State) {
 	_, s := e.sessions.locate(state.GetKey())
-	if state.PreviousPath != topology.NoPop {
+	if state.PreviousPath != topology.NoPop && state.Path != topology.NoPop {
 		s.dispatch.AdoptMove(now, min(now, state.MovedAt+player.MaxProvenError), state.PreviousPath, state.Path)
 	}
 	if state.IssuedAt > s.reportedAt {
@@ -102,7 +102,7 @@ func (e *Edge) AwaitsTokens(now clock.Millis, cohort topology.CohortID) bool {
 
 // IsPathAllowed implements polling.Core.
 func (e *Edge) IsPathAllowed(now clock.Millis, state *playback.State) bool {
-	return e.env.Settings.IsPopAllowed(now, state.Cohort, state.Path)
+	return state.Path != topology.NoPop && e.env.Settings.IsPopAllowed(now, state.Cohort, state.Path)
 }
 
 // RepeatMove implements polling.Core.
