@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -155,7 +154,7 @@ func (n *Node) SetLoadError(subject string, err error) {
 		delete(n.loadErrors, subject)
 		return
 	}
-	text := subject + ": " + strings.ReplaceAll(strings.ToValidUTF8(err.Error(), "?"), "\n", "; ")
+	text := formatStatusText(subject + ": " + err.Error())
 	if n.loadErrors[subject] != text {
 		n.logger.Error("files not loaded; their previous content stays in use", "subject", subject, "error", err)
 	}
