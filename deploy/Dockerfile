@@ -9,6 +9,8 @@ RUN CGO_ENABLED=0 go build -trimpath -o /image/steer ./cmd/steer \
 
 FROM scratch
 COPY --from=build /image/ /
+# The authorities with which steer verifies HTTPS packagers and probes.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 USER 65532
 ENV STEER_DEPLOYMENT=/etc/steer/deployment.yaml STEER_SECRETS=/etc/steer/secrets STEER_DATA=/var/lib/steer
 VOLUME /var/lib/steer

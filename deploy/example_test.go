@@ -31,3 +31,11 @@ func TestPrometheusScrapesEveryNodeOfTheExample(t *testing.T) {
 		}
 	}
 }
+
+func TestImageHasCertificateAuthorities(t *testing.T) {
+	content, err := os.ReadFile("Dockerfile")
+	require.NoError(t, err)
+	if _, finalStage, _ := strings.Cut(string(content), "FROM scratch"); !strings.Contains(finalStage, "ca-certificates.crt /etc/ssl/certs/") {
+		t.Error("the image has no /etc/ssl/certs/ca-certificates.crt, so every HTTPS packager and probe would fail")
+	}
+}
