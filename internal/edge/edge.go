@@ -43,6 +43,7 @@ type Edge struct {
 	usage      usageReporter
 	channels   channelTotals
 	experience experienceCounter
+	supply     supplyState
 	isFrozen   bool
 }
 
@@ -142,10 +143,11 @@ func (e *Edge) Tick(now clock.Millis) {
 	e.tokens.sendRequests(now, e.dispatcher.BuildObservation)
 	e.clocks.deleteExpired(now)
 	e.clocks.storeFile(now, e.env)
+	e.supply.update(now, e.limiter)
 	e.peers.update(now, health{
 		hasTokens:  now-e.tokens.acceptedAt <= cutOffTimeout,
 		hasBatches: now-e.leases.appliedAt <= cutOffTimeout,
-		hasCredit:  e.limiter.IsConfirmed(now) && e.limiter.HasSupplier(),
+		hasCredit:  e.limiter.IsConfirmed(now) && e.supply.isKnown,
 	}, &e.clocks, e.Handler)
 }
 

@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/edge/spendlimit"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
@@ -121,9 +122,22 @@ func (p *peerTracker) sendToAll(payload proto.Message) {
 	}
 }
 
-// shouldRedirectJoiners reports whether no shard has sold the edge anything, while a peer has credit.
+// supplyState says whether a new edge has got the credit that it can expect. That is none while the cap is pending, which is no
+// fault of the edge.
+type supplyState struct {
+	// confirmedSince is the time since which a shard has been answering with a recent round of the ledger, or 0.
+	confirmedSince clock.Millis
+	isKnown        bool
+}
+
+func (s *supplyState) update(now clock.Millis, limiter *spendlimit.SpendLimiter) {
+	trackSince(&s.confirmedSince, now, limiter.IsConfirmed(now))
+	s.isKnown = s.isKnown || limiter.HasSupplier() || s.confirmedSince != 0 && now-s.confirmedSince >= startTimeout
+}
+
+// shouldRedirectJoiners reports whether the edge still waits for its first credit, while a peer does not.
 func (e *Edge) shouldRedirectJoiners(now clock.Millis) bool {
-	return !e.limiter.HasSupplier() && slices.ContainsFunc(e.peers.peers, func(other peer) bool { return other.isAvailable(now) && other.report.HasCredit })
+	return !e.supply.isKnown && slices.ContainsFunc(e.peers.peers, func(other peer) bool { return other.isAvailable(now) && other.report.HasCredit })
 }
 
 // needsPeersTokens reports whether a session that gets no move from path should ask another edge for one. That is so if it

@@ -1,0 +1,50 @@
+package edge
+
+import (
+	"testing"
+
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/spending"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+// restartEdge replaces the second edge by a new process.
+func (f *regionFixture) restartEdge() {
+	env, outbox := roletest.NewEnvironment("edge-2", 3)
+	env.StartedAt, env.Settings = f.now, f.edges[1].env.Settings
+	f.edges[1], f.outboxes[1] = New(env, nil), outbox
+}
+
+func (f *regionFixture) getUnreadyReason(index int) string {
+	status := &message.NodeStatus{}
+	f.edges[index].FillStatus(f.now, status)
+	return status.UnreadyReason
+}
+
+func TestEdgeBecomesReadyWhileItsShardHasNothingToSell(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	f.shard.Slice, f.shard.SeatLimit = spending.NewConstant(0), 0
+	f.advance(2 * clock.Second)
+	f.restartEdge()
+	f.advance(2 * startTimeout)
+	if reason := f.getUnreadyReason(1); reason != "" || f.edges[1].limiter.HasSupplier() {
+		t.Errorf("the unready reason is %q and HasSupplier is %t, expected a ready edge without credit", reason, f.edges[1].limiter.HasSupplier())
+	}
+	f.isLedgerDown = true
+	f.advance(clock.Minute)
+	if reason := f.getUnreadyReason(1); reason != "" {
+		t.Errorf("without the ledger, the edge is unready: %s", reason)
+	}
+}
+
+func TestEdgeThatNoShardAnswersIsUnready(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	f.isSaleStopped = true
+	f.advance(clock.Second)
+	f.restartEdge()
+	f.advance(clock.Minute)
+	if f.getUnreadyReason(1) == "" {
+		t.Error("the edge is ready, although no shard has answered it")
+	}
+}
