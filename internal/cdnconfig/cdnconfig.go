@@ -87,7 +87,9 @@ type endpoint struct {
 // server is one host name of a PoP.
 type server struct {
 	endpoint
-	Pop, Pathway string
+	Pop, Pathway, provider string
+	// IsShared means that another selected PoP has the same host.
+	IsShared bool
 }
 
 // Write writes the configuration to output. It contains the provider's keys, which it reads from secretsDirectory.
@@ -168,7 +170,7 @@ func parseEndpoint(text string) (endpoint, error) {
 	return endpoint{URL: parsed, PortNumber: cmp.Or(parsed.Port(), defaultPort), Directory: strings.TrimSuffix(parsed.Path, "/")}, nil
 }
 
-// listServers returns each host of the selected PoPs once. A host that several PoPs share belongs to the first.
+// listServers returns each host of the selected PoPs once. A host that several PoPs share has the name of the first.
 func listServers(pops []config.Pop, options Options) (servers []server, err error) {
 	for _, pop := range pops {
 		if !options.selects(pop) {
@@ -185,8 +187,10 @@ func listServers(pops []config.Pop, options Options) (servers []server, err erro
 			if err != nil {
 				return nil, fmt.Errorf("PoP %q: %w", pop.Name, err)
 			}
-			if !slices.ContainsFunc(servers, func(s server) bool { return s.Host == base.Host }) {
-				servers = append(servers, server{endpoint: base, Pop: pop.Name, Pathway: pathway.name})
+			if index := slices.IndexFunc(servers, func(s server) bool { return s.Host == base.Host }); index < 0 {
+				servers = append(servers, server{endpoint: base, Pop: pop.Name, Pathway: pathway.name, provider: pop.Provider})
+			} else if servers[index].Pop != pop.Name {
+				servers[index].IsShared = true
 			}
 		}
 	}
@@ -210,6 +214,11 @@ func (e endpoint) GetAddress() string { return net.JoinHostPort(e.Hostname(), e.
 // UsesTLS reports whether some origin has the scheme https.
 func (d *templateData) UsesTLS() bool {
 	return d.Origin.Scheme == "https" || d.Playlists != nil && (d.Playlists.Standby.Scheme == "https" || d.Playlists.GetFirstEdge().Scheme == "https")
+}
+
+// HasSharedHost reports whether some server stands for several PoPs.
+func (d *templateData) HasSharedHost() bool {
+	return slices.ContainsFunc(d.Servers, func(s server) bool { return s.IsShared })
 }
 
 // IsSecureLink reports whether the scheme is the one that needs no script.

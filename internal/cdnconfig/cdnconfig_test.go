@@ -53,7 +53,7 @@ func TestNginxHasOneServerForEachHost(t *testing.T) {
 		require.NoError(t, err)
 		var values []string
 		for line := range strings.Lines(output) {
-			for _, directive := range []string{"listen ", "sub_filter @PATHWAY@ "} {
+			for _, directive := range []string{"listen ", "set $steer_pathway "} {
 				if value, found := strings.CutPrefix(strings.TrimSpace(line), directive); found {
 					values = append(values, value)
 				}

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,6 +22,9 @@ const (
 	PathPrefix = "/v1/playlists/"
 	// Pattern is the route of Server.ServePlaylist.
 	Pattern = "GET " + PathPrefix + "{pop}/{group}/{path...}"
+	// RetryStatus is the standby's answer while it reads a playlist for the first time. A CDN passes it to the player, which asks
+	// again, because any other error would lead to the packager's playlist.
+	RetryStatus = http.StatusInsufficientStorage
 	// problemMemory is the time for which DescribeProblem repeats a failure.
 	problemMemory = 30 * time.Second
 )
@@ -84,9 +89,12 @@ func (s *Server) ServePlaylist(writer http.ResponseWriter, request *http.Request
 		header.Set("Content-Type", "application/vnd.apple.mpegurl")
 	}
 	// nginx collapses the requests for an expired entry only if it may serve that entry stale. It also counts whole seconds, so
-	// max-age=1 would last up to 2 s.
+	// max-age=1 lasts up to 2 s. An absolute expiry avoids that, and must be on the cache's own clock.
 	header.Set("Cache-Control", "max-age=1, stale-while-revalidate=2")
-	header.Set("X-Accel-Expires", fmt.Sprint("@", time.Now().Unix()))
+	secondsText, _, _ := strings.Cut(request.URL.Query().Get("cache_time"), ".")
+	if seconds, err := strconv.ParseUint(secondsText, 10, 63); err == nil {
+		header.Set("X-Accel-Expires", fmt.Sprint("@", seconds))
+	}
 	_, _ = io.WriteString(writer, text)
 }
 

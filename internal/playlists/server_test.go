@@ -321,3 +321,16 @@ func TestStandbyFollowsTheNewestEdge(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiryIsOnTheCachesClock(t *testing.T) {
+	f := newFixture(t)
+	f.publishWindow(0, 3)
+	handler := NewStandby(f.topology, filepath.Join(t.TempDir(), "decisions"), slog.Default()).BuildHandler()
+	for query, expected := range map[string]string{"?cache_time=1234.567": "@1234", "?cache_time=x": "", "": ""} {
+		recorder := httptest.NewRecorder()
+		handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, PathPrefix+"alpha-1/g0-0-0-0/live/low/index.m3u8"+query, nil))
+		if actual := recorder.Header().Get("X-Accel-Expires"); recorder.Code != http.StatusOK || actual != expected {
+			t.Errorf("the query %q got status %d and X-Accel-Expires %q, expected %q", query, recorder.Code, actual, expected)
+		}
+	}
+}

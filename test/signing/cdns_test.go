@@ -23,8 +23,8 @@ const session = 0x9c527a22e04cd5fc
 
 // cloudFrontServer passes each request to the handler above it, in the event of a CloudFront Function and of Lambda@Edge.
 const cloudFrontServer = `
-require('http').createServer(async ({url}, response) => {
-  const request = {uri: url.split('?')[0]};
+require('http').createServer(async ({method, url}, response) => {
+  const request = {method, uri: url.split('?')[0]};
   const result = await handler({request, Records: [{cf: {request}}]});
   response.statusCode = Number(result.statusCode ?? result.status ?? 200);
   response.end(result.uri && '/root' + result.uri);
@@ -32,7 +32,7 @@ require('http').createServer(async ({url}, response) => {
 `
 
 func (c *cdn) startCloudFrontFunction() {
-	c.startServer("node", c.writeFile("function.cjs", c.runCommand("cdn-config %s cloudfront", c.provider)+fmt.Sprintf(cloudFrontServer, c.getPort())))
+	c.startServer("node", c.writeFile("function.cjs", c.runCommand("cdn-config %s cloudfront %s", c.provider, c.cdnFlags)+fmt.Sprintf(cloudFrontServer, c.getPort())))
 }
 
 // buildPrefix returns /s/TOKEN for a session of the channel sport that joined age ago.
@@ -93,6 +93,12 @@ func TestConfigurationsVerifyEachScheme(t *testing.T) {
 		const file = "/sport/video/1.m4s"
 		for _, valid := range []string{prefix, previous, s.buildPrefix(session, 2*time.Hour), s.buildPrefix(session+1, 23*time.Hour)} {
 			c.expectBody(valid+file+"?CMCD=bl%3D100", "/root"+file)
+		}
+		c.expectBody(strings.ReplaceAll(prefix, "~", "%7E")+file, "/root"+file)
+		for _, method := range []string{http.MethodPut, http.MethodPost, http.MethodDelete, "PURGE"} {
+			if status, _, _ := c.sendRequest(method, prefix+file); status != http.StatusMethodNotAllowed {
+				t.Errorf("%s: %s got status %d, expected 405", c.provider, method, status)
+			}
 		}
 		own := regexp.MustCompile(`\.` + c.provider + `~[^.]*`).FindString(prefix)
 		expired := s.buildPrefix(session, 24*time.Hour+2*time.Second)

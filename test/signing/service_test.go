@@ -203,15 +203,24 @@ func (c *cdn) startServer(program string, arguments ...string) {
 
 // get returns the status 0 if there is no response. It sends target as it is.
 func (c *cdn) get(target string) (status int, body string) {
-	request, err := http.NewRequest(http.MethodGet, "http://"+c.address, nil)
+	status, _, body = c.sendRequest(http.MethodGet, target)
+	return status, body
+}
+
+// sendRequest is get for any method. headers are pairs of name and value.
+func (c *cdn) sendRequest(method, target string, headers ...string) (status int, header http.Header, body string) {
+	request, err := http.NewRequest(method, "http://"+c.address, nil)
 	require.NoError(c.t, err)
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
 	request.URL.Opaque, request.Close = target, true
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return 0, ""
+		return 0, nil, ""
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	require.NoError(c.t, err)
-	return response.StatusCode, string(content)
+	return response.StatusCode, response.Header, string(content)
 }
