@@ -199,8 +199,10 @@ func checkTripledGrants(t *testing.T, r *record) {
 		tripled.Commitments[index].Dollars[0] *= 3
 		tripled.Commitments[index].Dollars[1] *= 3
 	}
-	if result := checkCommitments(tripled); len(result.violations) == 0 {
-		t.Errorf("check commitments finds no violation with tripled grants: %s", result.summary)
+	result := checkCommitments(tripled)
+	t.Logf("with tripled grants: %s", result.summary)
+	if len(result.violations) == 0 {
+		t.Error("check commitments finds no violation with tripled grants")
 	}
 }
 
@@ -253,15 +255,18 @@ func cloneRecord(original *record) *record {
 // checkAlteredRecords applies each alteration of the checks in names to a copy of original.
 func checkAlteredRecords(t *testing.T, original *record, names []string) {
 	for _, name := range names {
-		violationCount := len(checks[name](original).violations)
+		unaltered := checks[name](original)
 		for _, alteration := range alterations {
 			if alteration.check != name {
 				continue
 			}
 			altered := cloneRecord(original)
 			alteration.alter(altered)
-			if len(checks[name](altered).violations) <= violationCount {
-				t.Errorf("check %s finds no further violation after alteration %s", name, alteration.name)
+			result := checks[name](altered)
+			if len(result.violations) <= len(unaltered.violations) {
+				t.Errorf("check %s finds no further violation after alteration %s: %s", name, alteration.name, result.summary)
+			} else if result.summary != unaltered.summary {
+				t.Logf("%s: %s", alteration.name, result.summary)
 			}
 		}
 	}

@@ -216,8 +216,8 @@ func checkFreshness(r *record) (v verdict) {
 			v.addViolation("%s applied telemetry from %d ms at %d ms", line.Edge, *line.TelemetryOldestMs, line.TimeMs)
 		}
 	}
-	v.summary = fmt.Sprintf("%d raises and moves to premium, on measurements up to %d ms old; %d replies to stale cohorts",
-		escalationCount, oldestAgeMs, staleCount)
+	v.summary = fmt.Sprintf("%d raises and moves to premium, on measurements up to %d ms old (limit %d); %d replies to stale cohorts",
+		escalationCount, oldestAgeMs, maxTelemetryAgeMs, staleCount)
 	return v
 }
 

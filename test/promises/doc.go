@@ -11,7 +11,7 @@
 // controllers, mostly under a cap that binds. Their players use packed reports, or WebSockets and polls with all, some
 // or no gates. The latter download variable-bitrate video with audio, pause, fail over unasked, and empty their token
 // buckets as each window ends. The test takes the part of nginx before each gate, and counts bytes without sending
-// them. go test -tags extended -list . ./test/promises lists the tests.
+// them, except those of an arrival's first segment. go test -tags extended -list . ./test/promises lists the tests.
 //
 // This is a longer run, of under 10 minutes:
 //

@@ -108,8 +108,8 @@ func checkArrivals(r *record) (v verdict) {
 		v.addViolation("no window used %g of its headroom, so the headroom did not bind", minFullestShare)
 	}
 	pushedCount := countMatches(r.Exchanges, func(e exchange) bool { return e.IsPushed })
-	v.summary = fmt.Sprintf("%d arrivals, of which %d resumptions and %d undirected; %d pushes; the fullest window used %.2f of its number and %.2f of its bitrate",
-		arrivalCount, resumptionCount, undirectedCount, pushedCount, highestShare, highestKbpsShare)
+	v.summary = fmt.Sprintf("%d arrivals, of which %d resumptions and %d undirected; %d pushes; the fullest window used %.2f of its number and %.2f of its bitrate (limits %g to 1)",
+		arrivalCount, resumptionCount, undirectedCount, pushedCount, highestShare, highestKbpsShare, minFullestShare)
 	return v
 }
 
@@ -180,8 +180,8 @@ func checkGates(r *record) (v verdict) {
 			v.addViolation("the gate served %+v, %d bits ahead of the rate of rung %d", d, used.debtBits, limitedRung)
 		}
 	}
-	v.summary = fmt.Sprintf("%d requests, %d refused; %d under the limit, which were up to %d ms ahead of its rate",
-		requestCount, refusalCount, limitedCount, highestDebtBits/limitKbps)
+	v.summary = fmt.Sprintf("%d requests, %d refused; %d under the limit, which were up to %d ms ahead of its rate (limit %d)",
+		requestCount, refusalCount, limitedCount, highestDebtBits/limitKbps, capacityBits/limitKbps)
 	return v
 }
 

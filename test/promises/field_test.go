@@ -81,7 +81,7 @@ func runOverloadAndHalfTime(ctx context.Context, r *run) {
 	r.waitForPlayback(1)
 	r.drainDuringShortPause(ctx)
 	r.startOperator(ctx)
-	r.overloadEdges(ctx, edgeNames[:2], 20_000)
+	r.overloadEdges(ctx, 2, 20_000)
 	r.restartInTurn(ctx, config.RoleEdge, config.RoleController)
 	sleepFor(ctx, longWindowMs-100_000-w.getTimeMs())
 	w.runHalfTime(ctx, longWindowMs-70_000)

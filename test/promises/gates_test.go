@@ -13,6 +13,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -22,7 +24,7 @@ import (
 // startGates runs "steer gate" for each PoP that has a gate, until ctx is done.
 func (r *run) startGates(ctx context.Context) {
 	w := r.world
-	mediaRoot := httptest.NewServer(http.HandlerFunc(w.serveSegmentSize))
+	mediaRoot := httptest.NewServer(http.HandlerFunc(w.serveMediaRoot))
 	r.t.Cleanup(mediaRoot.Close)
 	streamMap, err := json.Marshal(buildStreamMap(r.deployment.ListChannels()[0].Name))
 	require.NoError(r.t, err)
@@ -92,25 +94,49 @@ func (r *run) runGateOnce(ctx context.Context, pop int, arguments []string, rand
 	return fmt.Errorf("the gate of %s exited by itself: %w", pops[pop].Name, context.Cause(running))
 }
 
-// askGate takes the part of nginx in deploy/nginx/pop.conf: it passes a request to the gate of pop, and returns the
-// segment that the gate redirects it to. The status is 502 if the gate is down.
-func (w *world) askGate(ctx context.Context, client *http.Client, pop int, token string, requested segment) (served segment, status int) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, w.publicURLs[pops[pop].Name]+"/s/"+token+requested.formatPath(), nil)
-	if err != nil {
-		return requested, http.StatusBadRequest
+// gateAnswer is a gate's response to a request for a segment. The status is 502 if the gate is down.
+type gateAnswer struct {
+	served segment
+	status int
+	// body is that of an arrival's first segment, which the gate sends itself, and otherwise nil. The gate keeps the arrival
+	// counted until the body is read, so the caller records the time of the download first, as nginx sends before it has read all.
+	body io.ReadCloser
+}
+
+// askGate takes the part of nginx in deploy/nginx/pop.conf: it passes a request to the gate of pop, and follows its redirects.
+func (w *world) askGate(ctx context.Context, client *http.Client, pop int, token string, requested segment) gateAnswer {
+	for path := "/s/" + token + requested.formatPath(); ; {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, w.publicURLs[pops[pop].Name]+path, nil)
+		if err != nil {
+			return gateAnswer{served: requested, status: http.StatusBadRequest}
+		}
+		request.Header.Set("Steer-Hold", "redirect")
+		response, err := client.Do(request)
+		if err != nil {
+			return gateAnswer{served: requested, status: http.StatusBadGateway}
+		}
+		if response.StatusCode == http.StatusOK {
+			kbps, _ := strconv.Atoi(response.Header.Get("Steer-Kbps"))
+			// Audio has no bitrate of the ladder, which gives noRung.
+			return gateAnswer{segment{slices.Index(ladderKbps, kbps), requested.number}, http.StatusOK, response.Body}
+		}
+		discardBody(response.Body)
+		if response.StatusCode != http.StatusNoContent {
+			return gateAnswer{served: requested, status: response.StatusCode}
+		}
+		path = response.Header.Get("X-Accel-Redirect")
+		if strings.HasPrefix(path, "/_held/") {
+			continue
+		}
+		served, err := parseSegmentPath(strings.TrimPrefix(path, "/_media"))
+		if err != nil {
+			return gateAnswer{served: requested, status: http.StatusNotFound}
+		}
+		return gateAnswer{served: served, status: http.StatusOK}
 	}
-	response, err := client.Do(request)
-	if err != nil {
-		return requested, http.StatusBadGateway
-	}
-	defer response.Body.Close()
-	_, _ = io.Copy(io.Discard, response.Body)
-	if response.StatusCode/100 != 2 {
-		return requested, response.StatusCode
-	}
-	served, err = parseSegmentPath(strings.TrimPrefix(response.Header.Get("X-Accel-Redirect"), "/_media"))
-	if err != nil {
-		return requested, http.StatusNotFound
-	}
-	return served, http.StatusOK
+}
+
+func discardBody(body io.ReadCloser) {
+	defer body.Close()
+	_, _ = io.Copy(io.Discard, body)
 }

@@ -54,8 +54,8 @@ func findVariant(kbps int) (rung int) {
 	return rung
 }
 
-// serveSegmentSize is the media root of the gates, which ask it only for sizes.
-func (w *world) serveSegmentSize(writer http.ResponseWriter, request *http.Request) {
+// serveMediaRoot answers the gates, which ask for the size of each segment, and for the bytes of an arrival's first one.
+func (w *world) serveMediaRoot(writer http.ResponseWriter, request *http.Request) {
 	sleepFor(request.Context(), w.mediaStallEndMs.Load()-w.getTimeMs())
 	requested, err := parseSegmentPath(request.URL.Path)
 	if err != nil {
@@ -63,6 +63,9 @@ func (w *world) serveSegmentSize(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	writer.Header().Set("Content-Length", strconv.FormatInt(requested.computeBits()/8, 10))
+	if request.Method == http.MethodGet {
+		_, _ = writer.Write(make([]byte, requested.computeBits()/8))
+	}
 }
 
 func buildStreamMap(channel string) map[string]any {

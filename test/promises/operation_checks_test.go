@@ -85,7 +85,7 @@ func checkStops(r *record) (v verdict) {
 	if len(r.Stops) == 0 {
 		v.addViolation("no node was stopped gracefully")
 	}
-	v.summary = fmt.Sprintf("%d graceful stops, the longest in %d ms", len(r.Stops), longestMs)
+	v.summary = fmt.Sprintf("%d graceful stops, the longest in %d ms (limit %d)", len(r.Stops), longestMs, maxStopMs)
 	return v
 }
 

@@ -111,38 +111,62 @@ func (r *run) restoreFromBackups(beforeLoss func()) {
 	w.update(func() { w.record.Restore = &recorded })
 }
 
-// overloadEdges floods each edge with departures of unknown sessions, which cost no money and which an edge may not shed.
-// The flood lasts for durationMs after an edge has stretched its report interval.
-func (r *run) overloadEdges(ctx context.Context, edges []string, durationMs int64) {
-	const (
-		senderCount = 6
-		batchSize   = 8192
-	)
-	w := r.world
+// overloadEdges floods the first edgeCount edges, until durationMs after all of them have stretched their report interval.
+func (r *run) overloadEdges(ctx context.Context, edgeCount int, durationMs int64) {
+	ctx, cancel := context.WithCancel(ctx)
+	var floods sync.WaitGroup
+	defer floods.Wait()
+	defer cancel()
 	client := r.newHTTPClient(pki.LogStream)
+	for edge := range edgeCount {
+		floods.Go(func() { r.world.floodEdge(ctx, client, edge) })
+	}
+	for edge := range edgeCount {
+		r.waitUntil(edgeNames[edge]+" is overloaded", func() bool { return r.world.isOverloaded(edge) })
+	}
+	sleepFor(ctx, durationMs)
+}
+
+// floodEdge sends departures of unknown sessions, which cost no money and which an edge may not shed. The number of senders that
+// overload an edge depends on the machine and its load, so it adds senders whenever the edge is not overloaded.
+func (w *world) floodEdge(ctx context.Context, client *http.Client, edge int) {
+	const (
+		senderIncrement = 6
+		batchSize       = 8192
+	)
 	reports := make([]player.Report, batchSize)
 	for index := range reports {
 		reports[index] = player.Report{Session: 1<<40 + uint64(index), Flags: player.Leaving}
 	}
-	ctx, cancel := context.WithCancel(ctx)
 	var senders sync.WaitGroup
 	defer senders.Wait()
-	defer cancel()
-	for index := range senderCount * len(edges) {
-		senders.Go(func() {
-			directives := make([]player.Directive, batchSize)
-			for ctx.Err() == nil {
-				if _, err := batchapi.SendReports(ctx, client, w.publicURLs[edges[index%len(edges)]], reports, directives); err != nil {
-					time.Sleep(10 * time.Millisecond)
+	for sleepFor(ctx, 250) {
+		if w.isOverloaded(edge) {
+			continue
+		}
+		for range senderIncrement {
+			senders.Go(func() {
+				directives := make([]player.Directive, batchSize)
+				for ctx.Err() == nil {
+					if _, err := batchapi.SendReports(ctx, client, w.publicURLs[edgeNames[edge]], reports, directives); err != nil {
+						time.Sleep(10 * time.Millisecond)
+					}
 				}
-			}
-		})
+			})
+		}
 	}
-	startMs := w.getTimeMs()
-	r.waitForWorld("an edge is overloaded", func() bool {
-		return slices.ContainsFunc(w.record.EdgeSamples, func(s edgeSample) bool { return s.SentMs > startMs && s.isOverloaded() })
-	})
-	sleepFor(ctx, durationMs)
+}
+
+// isOverloaded judges by the newest sample that edge has answered.
+func (w *world) isOverloaded(edge int) bool {
+	w.Lock()
+	defer w.Unlock()
+	for _, sample := range slices.Backward(w.record.EdgeSamples) {
+		if sample.Edge == edge && sample.ReportIntervalMs != 0 {
+			return sample.isOverloaded()
+		}
+	}
+	return false
 }
 
 // drainDuringShortPause drains a provider while most viewers pause for less than idleTimeoutMs. Those who take a move

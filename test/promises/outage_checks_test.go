@@ -86,7 +86,8 @@ func checkAccounts(r *record) (v verdict) {
 	if len(r.BudgetSamples) == 0 {
 		v.addViolation("no status had a current budget")
 	}
-	v.summary = fmt.Sprintf("%d samples; spent up to %.4f of the cap below the bill; %s", len(r.BudgetSamples), highestUndercount, checkCommitted(r).summary)
+	v.summary = fmt.Sprintf("%d samples; spent up to %.4f of the cap below the bill (limit %g); %s",
+		len(r.BudgetSamples), highestUndercount, maxUndercount, checkCommitted(r).summary)
 	return v
 }
 
@@ -135,6 +136,7 @@ func checkSpend(r *record) (v verdict) {
 			v.summary += fmt.Sprintf(" %+.3f", share)
 		}
 	}
+	v.summary += fmt.Sprintf("; in total %+.3f (limit %g either way)", totalError, maxError)
 	if math.Abs(totalError) > maxError {
 		v.addViolation("steer spend differs from the bill of the closed windows by %+.3f of a cap", totalError)
 	}

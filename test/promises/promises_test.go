@@ -33,7 +33,7 @@ var (
 	faultDuration   = flag.Duration("faults", 90*time.Second, "duration of the random faults")
 	viewerCount     = flag.Int("viewers", 4000, "number of players that send packed reports; a field workload has a quarter as many")
 	binaryPath      = flag.String("binary", "", "steer binary to test (default: build this checkout)")
-	outputDirectory = flag.String("output", "", "new directory that keeps each test's node files and record.json (default: a temporary one)")
+	outputDirectory = flag.String("output", "", "new directory that keeps each test's node files and record.json (default: that of -artifacts)")
 )
 
 const (
@@ -141,7 +141,7 @@ func recordRun(t *testing.T, load workload) *record {
 	if binary == "" {
 		binary = launchertest.BuildBinary(t)
 	}
-	directory := filepath.Join(cmp.Or(*outputDirectory, t.TempDir()), t.Name())
+	directory := filepath.Join(cmp.Or(*outputDirectory, t.ArtifactDir()), t.Name())
 	now := time.Now()
 	w := &world{
 		origin: now.Add(-time.Duration(now.Nanosecond()) % time.Millisecond), publicURLs: map[string]string{}, popEdgeNames: edgeNames,
@@ -167,6 +167,13 @@ func recordRun(t *testing.T, load workload) *record {
 	cluster := launchertest.StartCluster(t, launcher.Options{Binary: binary, Directory: directory, Environment: load.environment, Instructions: supervision.Instructions{
 		Origin: supervision.NewInstant(w.origin), HistoryDirectory: filepath.Join(directory, "history"),
 	}}, deployment)
+	t.Cleanup(func() {
+		if *outputDirectory != "" || t.Failed() {
+			encoded, err := json.Marshal(&w.record)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "record.json"), encoded, 0o644))
+		}
+	})
 	for _, node := range deployment.Nodes {
 		w.publicURLs[node.Name] = "http://" + node.PublicAddress
 	}
@@ -185,11 +192,6 @@ func recordRun(t *testing.T, load workload) *record {
 	require.NoError(t, cluster.Terminate(config.RoleController, config.RoleLedger))
 	w.record.Replays = r.replayLogs()
 	t.Logf("faults: %v", r.faultCounts)
-	if *outputDirectory != "" {
-		encoded, err := json.Marshal(&w.record)
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(filepath.Join(directory, "record.json"), encoded, 0o644))
-	}
 	return &w.record
 }
 

@@ -92,8 +92,8 @@ func checkBitrate(r *record) (v verdict) {
 	shortCount := countMatches(slices.Collect(maps.Values(grants)), func(grant ceiling) bool {
 		return grant.findRung(loss.TotalMs+minReducedHoldMs) < grant.findRung(loss.TotalMs)-1
 	})
-	v.summary = fmt.Sprintf("%.3f to %.3f of %.0f kbit/s during the loss of single edges; %d of %d grants lose over a rung in %d ms without edges",
-		slices.Min(shares), slices.Max(shares), beforeKbps, shortCount, len(grants), minReducedHoldMs)
+	v.summary = fmt.Sprintf("%.3f to %.3f of %.0f kbit/s during the loss of single edges (limit %g); %d of %d grants lose over a rung in %d ms without edges (limit %g of them)",
+		slices.Min(shares), slices.Max(shares), beforeKbps, minKeptShare, shortCount, len(grants), minReducedHoldMs, maxShortGrantShare)
 	if float64(shortCount) > maxShortGrantShare*float64(len(grants)) {
 		v.addViolation("%s", v.summary)
 	}

@@ -2,7 +2,6 @@
 package require
 
 import (
-	"math"
 	"regexp"
 	"testing"
 )
@@ -19,11 +18,11 @@ func NoError(t testing.TB, err error) {
 // the log of a real-time test shows its margins.
 func InRange[Number ~int | ~int64 | ~float64](t testing.TB, name string, value, lowest, highest Number) {
 	t.Helper()
-	report := t.Logf
-	if math.IsNaN(float64(value)) || value < lowest || value > highest {
-		report = t.Errorf
+	if value >= lowest && value <= highest {
+		t.Logf("%s is %v, within %v to %v", name, value, lowest, highest)
+	} else {
+		t.Errorf("%s is %v, expected %v to %v", name, value, lowest, highest)
 	}
-	report("%s is %v, expected %v to %v", name, value, lowest, highest)
 }
 
 // ExpectedFailure marks one assertion of a test as failing because of the known issue issueName, a string literal that
