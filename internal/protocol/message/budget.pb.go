@@ -362,8 +362,10 @@ type ArrivalSums struct {
 	Pops []*PopArrivals `protobuf:"bytes,6,rep,name=pops,proto3" json:"pops,omitempty"`
 	// replaced_seat_rate is the expired seats of the edge processes that have a successor.
 	ReplacedSeatRate int64 `protobuf:"varint,8,opt,name=replaced_seat_rate,json=replacedSeatRate,proto3" json:"replaced_seat_rate,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// unused_seat_rate is the expired seats that an earlier floor_rate included, and that no joiner has taken.
+	UnusedSeatRate int64 `protobuf:"varint,9,opt,name=unused_seat_rate,json=unusedSeatRate,proto3" json:"unused_seat_rate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArrivalSums) Reset() {
@@ -441,6 +443,13 @@ func (x *ArrivalSums) GetPops() []*PopArrivals {
 func (x *ArrivalSums) GetReplacedSeatRate() int64 {
 	if x != nil {
 		return x.ReplacedSeatRate
+	}
+	return 0
+}
+
+func (x *ArrivalSums) GetUnusedSeatRate() int64 {
+	if x != nil {
+		return x.UnusedSeatRate
 	}
 	return 0
 }
@@ -1683,7 +1692,7 @@ const file_budget_proto_rawDesc = "" +
 	"\fexposed_rate\x18\x04 \x01(\x03R\vexposedRate\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x05 \x01(\x03R\tfloorRate\x12#\n" +
-	"\rmanifest_rate\x18\x06 \x01(\x03R\fmanifestRate\"\x93\x02\n" +
+	"\rmanifest_rate\x18\x06 \x01(\x03R\fmanifestRate\"\xbd\x02\n" +
 	"\vArrivalSums\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12\x1d\n" +
@@ -1692,7 +1701,8 @@ const file_budget_proto_rawDesc = "" +
 	"\x0emanifest_count\x18\x04 \x01(\x03R\rmanifestCount\x12#\n" +
 	"\rmanifest_rate\x18\x05 \x01(\x03R\fmanifestRate\x12&\n" +
 	"\x04pops\x18\x06 \x03(\v2\x12.steer.PopArrivalsR\x04pops\x12,\n" +
-	"\x12replaced_seat_rate\x18\b \x01(\x03R\x10replacedSeatRateJ\x04\b\a\x10\b\"\x84\x01\n" +
+	"\x12replaced_seat_rate\x18\b \x01(\x03R\x10replacedSeatRate\x12(\n" +
+	"\x10unused_seat_rate\x18\t \x01(\x03R\x0eunusedSeatRateJ\x04\b\a\x10\b\"\x84\x01\n" +
 	"\vPopArrivals\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +
 	"\n" +
