@@ -174,7 +174,7 @@ func (l *Ledger) Tick(now clock.Millis) {
 	maps.DeleteFunc(l.requestedAt, func(_ uint32, at clock.Millis) bool { return now-at > shardTimeout })
 	l.host.SetUnreachableCount(Group, max(0, len(l.env.Settings.Topology.Shards)-len(l.requestedAt)))
 	l.host.Tick(now)
-	l.logs.SendChanges(now, &l.env)
+	l.syncLogs(now)
 	term, leading := l.host.GetLeadership(Group)
 	switch {
 	case !leading:
@@ -214,7 +214,9 @@ func (l *Ledger) proposeRoundIfDue(now clock.Millis) {
 	if l.checkReceipts(now); now-leader.haltProposedAt < proposalTimeout {
 		return
 	}
-	l.leadership.recordUsage(now, &l.logs.Set)
+	if !l.countLogs(now) {
+		return
+	}
 	round, err := leader.buildRound(l.state, now, checkpoint)
 	if err != nil {
 		l.env.Logger.Error("round not proposed, because it would break the budget promise", "error", err)
