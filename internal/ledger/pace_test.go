@@ -13,6 +13,12 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// expectUnspentReserve marks that spendRatio misses targetRatio, which a budget without reserves for unused credit reaches.
+func expectUnspentReserve(t *testing.T, spendRatio, targetRatio float64) {
+	t.Helper()
+	require.ExpectedFailure(t, "reserves_leave_money_unspent", `spend ratio is 0\.9`, checkRange("spend ratio", spendRatio, targetRatio, 1))
+}
+
 func TestPacingSpendsTheCapEvenly(t *testing.T) {
 	for window, minRatio := range map[time.Duration]float64{5 * time.Minute: 0.94, 10 * time.Minute: 0.94, time.Hour: minHourlySpendRatio} {
 		t.Run(window.String(), func(t *testing.T) {
@@ -23,6 +29,7 @@ func TestPacingSpendsTheCapEvenly(t *testing.T) {
 			length := int(window.Seconds())
 			w.runUntil(float64(2*length + 20))
 			requireWithin(t, "spend ratio", w.computeSpendRatio(1), minRatio, 1)
+			expectUnspentReserve(t, w.computeSpendRatio(1), max(0.98, 1-10/window.Seconds()))
 			lowest, highest := w.findKbpsRange(length-20, 2*length+20)
 			requireWithin(t, "highest / lowest bitrate", highest/lowest, 1, 1.06)
 			t.Logf("spend ratio %.4f, bitrate %.0f to %.0f kbit/s", w.computeSpendRatio(1), lowest, highest)
@@ -67,6 +74,7 @@ func TestLateMetersCostOnlyTheirDelay(t *testing.T) {
 	w.runUntil(2400)
 	w.requireWithinCap()
 	requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.95, 1)
+	expectUnspentReserve(t, w.computeSpendRatio(1), 0.97)
 }
 
 func TestHalfTheAudienceEscapesToPremiumAtOnce(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 func TestRepeatedEdgeKillsDoNotStarveTheCeilings(t *testing.T) {
 	t.Parallel()
-	lowestKbps := math.Inf(1)
+	lowestKbps, lowestSpendRatio := math.Inf(1), 1.0
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := newWorld(t, worldOptions{seed: seed, viewerCount: 400, window: 4 * time.Minute, capKbps: 2400})
@@ -27,7 +27,9 @@ func TestRepeatedEdgeKillsDoNotStarveTheCeilings(t *testing.T) {
 			lowest, _ := w.findKbpsRange(20, 240)
 			lowestKbps = min(lowestKbps, lowest)
 			requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1)
+			lowestSpendRatio = min(lowestSpendRatio, w.computeSpendRatio(0))
 		})
 	}
+	expectUnspentReserve(t, lowestSpendRatio, 0.95)
 	require.ExpectedFailure(t, "repeated_kills_strand_credit", `lowest bitrate is (\d|1[01])\d\d\.`, checkRange("lowest bitrate", lowestKbps, 1200, 2400))
 }
