@@ -21,6 +21,7 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
+	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/vfs"
 )
 
@@ -62,7 +63,7 @@ func TestExportSurvivesTheLossOfALedger(t *testing.T) {
 	until := minutes.Truncate(clock.FromTime(time.Now())) - 6*24*clock.Hour
 	from := until - clock.Millis(*exportMinuteCount)*clock.Minute
 	o.cluster.GetProcess("ledger-1").Kill()
-	store, err := minutes.OpenStore(vfs.Default, filepath.Join(o.cluster.GetDataDirectory("ledger-1"), minuteDirectory))
+	store, err := minutes.OpenStore(vfs.Default, filepath.Join(o.cluster.GetDataDirectory("ledger-1"), datadir.MinuteDirectory))
 	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(1, 1))
 	var rowCount, storedBytes int

@@ -5,22 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"kiwara.example/steer/internal/storage/vfs"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"kiwara.example/steer/internal/admin/timeline"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/durable"
+	"kiwara.example/steer/internal/storage/vfs"
 )
 
 const (
-	// historyDirectory is inside a ledger's data directory. Each of its files holds one message.StatusHistory.
-	historyDirectory = "history"
-	recordsFile      = "incidents.pb"
+	recordsFile = "incidents.pb"
 	// segmentDuration is the time that one file of frames covers.
 	segmentDuration = 2 * clock.Minute
 )
@@ -32,10 +33,12 @@ type historyStore struct {
 	// savedRecords and savedSegments are the content of the files, the latter by file name.
 	savedRecords  []byte
 	savedSegments map[string]timeline.Frames
+	// checkedName is the file that checkNextFile has read last.
+	checkedName string
 }
 
 func newHistoryStore(fileSystem vfs.FS, dataDirectory string) *historyStore {
-	return &historyStore{fileSystem: fileSystem, directory: filepath.Join(dataDirectory, historyDirectory), savedSegments: map[string]timeline.Frames{}}
+	return &historyStore{fileSystem: fileSystem, directory: filepath.Join(dataDirectory, datadir.HistoryDirectory), savedSegments: map[string]timeline.Frames{}}
 }
 
 // load merges every file into history. It sets aside a file that it cannot use, so that save does not replace it.
@@ -45,7 +48,7 @@ func (s *historyStore) load(now clock.Millis, history *statusHistory) error {
 		return nil
 	}
 	for _, name := range names {
-		if !strings.HasSuffix(name, ".pb") {
+		if !strings.HasSuffix(name, datadir.MessageSuffix) {
 			continue
 		}
 		if loadErr := s.loadFile(now, name, history); loadErr != nil {
@@ -69,12 +72,34 @@ func (s *historyStore) loadFile(now clock.Millis, name string, history *statusHi
 	return nil
 }
 
-// save writes the files whose content has changed, and removes those whose frames have expired.
+// save writes the files whose content has changed or is damaged, and removes those whose frames have expired.
 func (s *historyStore) save(history *statusHistory) error {
 	if err := durable.CreateDirectory(s.fileSystem, s.directory); err != nil {
 		return err
 	}
-	return errors.Join(s.saveRecords(history), s.saveSegments(history))
+	return errors.Join(s.checkNextFile(), s.saveRecords(history), s.saveSegments(history))
+}
+
+// checkNextFile reads the saved files in turn, and forgets the content of one that is damaged or missing.
+func (s *historyStore) checkNextFile() error {
+	names := slices.Sorted(maps.Keys(s.savedSegments))
+	if s.savedRecords != nil {
+		names = slices.Insert(names, 0, recordsFile)
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	s.checkedName = names[(slices.Index(names, s.checkedName)+1)%len(names)]
+	err := durable.ReadMessage(s.fileSystem, s.getPath(s.checkedName), &emptypb.Empty{})
+	switch {
+	case err == nil || durable.IsTransient(err):
+		return nil
+	case s.checkedName == recordsFile:
+		s.savedRecords = nil
+	default:
+		s.savedSegments[s.checkedName] = nil
+	}
+	return fmt.Errorf("rewriting a damaged file: %w", err)
 }
 
 func (s *historyStore) saveRecords(history *statusHistory) error {

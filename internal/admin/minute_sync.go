@@ -15,6 +15,7 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/host"
+	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/vfs"
 )
 
@@ -23,8 +24,6 @@ const (
 	pathMinutes      = "/v1/minutes"
 	pathNodeMinutes  = "/v1/node/minutes"
 	pathMinuteSuffix = "/file"
-	// minuteDirectory is inside a ledger's data directory.
-	minuteDirectory = "minutes"
 	// minuteSyncInterval is the time between two comparisons of a ledger's minutes with its peers'.
 	minuteSyncInterval = 30 * time.Second
 	// minuteQueueLength is the number of finished minutes that can wait for a slow disk.
@@ -34,7 +33,7 @@ const (
 // openMinutes keeps the minutes that are sent to s.finishedMinutes until ctx is done.
 func (s *server) openMinutes(ctx context.Context) {
 	var err error
-	if s.minutes, err = minutes.OpenStore(vfs.Default, filepath.Join(s.host.DataDirectory, minuteDirectory)); err != nil {
+	if s.minutes, err = minutes.OpenStore(vfs.Default, filepath.Join(s.host.DataDirectory, datadir.MinuteDirectory)); err != nil {
 		s.host.Logger.Error("minute files not loaded; the other ledgers' copies replace them", "error", err)
 	}
 	s.finishedMinutes = make(chan minutes.Minute, minuteQueueLength)
@@ -60,6 +59,9 @@ func (s *server) storeMinute(minute minutes.Minute) {
 // syncMinutes copies the minutes of which another ledger has a better record, newest first, until ctx is done.
 func (s *server) syncMinutes(ctx context.Context) {
 	host.RunPeriodically(ctx, minuteSyncInterval, func() {
+		if err := s.minutes.CheckNextFiles(); err != nil {
+			s.host.Logger.Error("damaged minute files; the other ledgers' copies replace them", "error", err)
+		}
 		catalog, _ := fetchMinuteCatalog(ctx, s.listPeerLedgers(), pathNodeMinutes)
 		for _, summary := range slices.Backward(catalog.summaries) {
 			if !s.minutes.Needs(summary) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -26,6 +27,9 @@ const (
 	logStoreRetryInterval = clock.Second
 	// maxFramesPerFlush spreads the encoding of a rewrite over many flushes. In one, it would outlast an election timeout.
 	maxFramesPerFlush = 8
+	// Two checks of the file are logCheckInterval apart, and 1 ms more for each logCheckBytesPerMs of its size.
+	logCheckInterval   = 2 * clock.Second
+	logCheckBytesPerMs = 10_000
 )
 
 // logStore keeps the samples of the CDN logs on this replica's disk. They can have over 100 MB, so they are not in the
@@ -46,6 +50,9 @@ type logStore struct {
 	fileSize, rewrittenSize int
 	isDirty                 bool
 	retryAt                 clock.Millis
+	// check, unless nil, verifies the file. Its result is void if the file is replaced meanwhile.
+	check     *durable.Task
+	checkedAt clock.Millis
 }
 
 // logSource is how far the store has followed one process of an edge or ledger.
@@ -55,26 +62,28 @@ type logSource struct {
 	mergedVersion, writtenVersion, storedVersion uint64
 }
 
-// openLogStore reads the file up to any damage. The other replicas and the edges send the rest again.
+// openLogStore reads the valid frames of the file. After any damage, the other replicas and the edges send everything again.
 func openLogStore(env *role.Environment) (*logStore, error) {
 	s := &logStore{sources: map[uint64]*logSource{}}
-	content, err := durable.ReadFrames(env.FileSystem, filepath.Join(env.DataDirectory, datadir.LogSamplesFile))
+	content, err := durable.ReadFile(env.FileSystem, buildLogSamplesPath(env))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.IsUnreadable(err) {
 		return nil, err
 	}
-	for {
+	// The previous process may have ended before its sync.
+	s.isDirty = !errors.Is(err, fs.ErrNotExist)
+	frames, damageErr := durable.SplitFrames(content)
+	for _, frame := range frames {
 		var changes message.LogChanges
-		size, err := durable.ParseFrame(content, &changes)
-		if err != nil {
-			break
-		}
-		content = content[size:]
+		_, parseErr := durable.ParseFrame(frame, &changes)
+		damageErr = cmp.Or(damageErr, parseErr)
 		s.MergeChanges(&changes)
 		if changes.Incarnation != 0 {
 			s.sources[changes.Incarnation] = &logSource{receivedAt: env.StartedAt, mergedVersion: changes.Version}
 		}
-		// The previous process may have ended before its sync.
-		s.isDirty = true
+	}
+	if err = cmp.Or(err, damageErr); err != nil && s.isDirty {
+		env.Logger.Error("fetching damaged log samples from the other ledgers", "error", err)
+		clear(s.sources)
 	}
 	return s, nil
 }
@@ -111,9 +120,32 @@ func (s *logStore) flush(now clock.Millis, env *role.Environment) {
 		}
 		s.write = nil
 	}
+	if s.write == nil && s.frames == nil {
+		s.checkFile(now, env)
+	}
 	if s.write == nil && s.isDirty && now >= s.retryAt {
 		s.startWrite(now, env)
 	}
+}
+
+// checkFile finds damage while the samples in memory can replace it. It takes the result of the last check, and starts the next.
+func (s *logStore) checkFile(now clock.Millis, env *role.Environment) {
+	if !s.check.IsDone() {
+		return
+	}
+	if err := s.check.Wait(); err != nil {
+		env.Logger.Error("rewriting damaged log samples", "error", err)
+		s.fileSize, s.isDirty = 0, true
+	}
+	s.check = nil
+	if size := s.fileSize; size > 0 && now-s.checkedAt >= logCheckInterval+clock.Millis(size/logCheckBytesPerMs) {
+		fileSystem, path := env.FileSystem, buildLogSamplesPath(env)
+		s.check, s.checkedAt = env.RunInBackground.Start(func() error { return durable.CheckFrames(fileSystem, path, size) }), now
+	}
+}
+
+func buildLogSamplesPath(env *role.Environment) string {
+	return filepath.Join(env.DataDirectory, datadir.LogSamplesFile)
 }
 
 func (s *logStore) sendReceipts(env *role.Environment) {
@@ -130,7 +162,7 @@ func (s *logStore) sendReceipts(env *role.Environment) {
 func (s *logStore) startWrite(now clock.Millis, env *role.Environment) {
 	maps.DeleteFunc(s.sources, func(_ uint64, source *logSource) bool { return now-source.receivedAt > logSourceTimeout })
 	if s.frames == nil && (s.fileSize == 0 || s.fileSize > 2*s.rewrittenSize+logStoreSlack) {
-		s.fileSize, s.writtenVersion = 0, 0
+		s.fileSize, s.writtenVersion, s.check = 0, 0, nil
 	}
 	for frameCount := 0; s.writtenVersion < s.GetVersion(); frameCount++ {
 		if frameCount == maxFramesPerFlush {
@@ -149,7 +181,7 @@ func (s *logStore) startWrite(now clock.Millis, env *role.Environment) {
 	}
 	offset := s.fileSize
 	s.isDirty = false
-	fileSystem, path := env.FileSystem, filepath.Join(env.DataDirectory, datadir.LogSamplesFile)
+	fileSystem, path := env.FileSystem, buildLogSamplesPath(env)
 	s.write = env.RunInBackground.Start(func() error {
 		var content []byte
 		for _, frame := range frames {

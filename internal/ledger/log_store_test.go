@@ -12,6 +12,7 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
+	"kiwara.example/steer/internal/storage/durable"
 )
 
 // logSender is a CDN that repeats each delivery until it is confirmed, and the edge that takes it.
@@ -145,4 +146,54 @@ func TestLineOfAWindowThatIsAboutToCloseCounts(t *testing.T) {
 	}
 	s.runFor(10 * clock.Second)
 	s.requireReportedBytes(7)
+}
+
+const samplesPath = "data/samples.log"
+
+// flipSampleBit damages the frame of the samples file of l that has the given index among those with samples.
+func flipSampleBit(t *testing.T, l *testLedger, frameIndex int) {
+	content, err := durable.ReadFile(l.disk, samplesPath)
+	require.NoError(t, err)
+	frames, err := durable.SplitFrames(content)
+	require.NoError(t, err)
+	frames = slices.DeleteFunc(frames, func(frame []byte) bool {
+		var changes message.LogChanges
+		_, err := durable.ParseFrame(frame, &changes)
+		return err != nil || len(changes.Samples) == 0
+	})
+	frames[frameIndex][durable.FrameHeaderSize] ^= 1
+	require.NoError(t, durable.WriteFile(l.disk, samplesPath, content))
+}
+
+func TestDamagedSamplesOfEveryLedgerAreRepaired(t *testing.T) {
+	for _, isRunning := range []bool{true, false} {
+		s := newLogSender(t, 1, time.Hour)
+		deliverLine := func(index int) {
+			if !s.deliver(linesample.Key{}, []linesample.Line{{Hash: uint64(index), ByteCount: 1 << index}}, 10*clock.Second) {
+				t.Fatalf("line %d was not confirmed", index)
+			}
+			s.runFor(12 * clock.Second)
+		}
+		for index := range s.ledgers {
+			deliverLine(index)
+		}
+		s.restartEdge()
+		for index, l := range s.ledgers {
+			if isRunning {
+				flipSampleBit(t, l, 0)
+			} else {
+				s.stopLedger(l)
+				flipSampleBit(t, l, index)
+			}
+		}
+		s.runFor(5 * clock.Second)
+		for _, l := range s.ledgers {
+			if isRunning {
+				s.stopLedger(l)
+			}
+			s.startLedger(l)
+		}
+		deliverLine(len(s.ledgers))
+		s.requireReportedBytes(1<<(len(s.ledgers)+1) - 1)
+	}
 }

@@ -51,9 +51,9 @@ type Agent struct {
 	inheritedAt clock.Millis
 	// stoppedAt is the time of the first call of HandOver, or 0.
 	stoppedAt clock.Millis
-	// hasUnstoredPeerVersion is set if a peer's settings version has risen since the start of peersWrite.
+	// hasUnstoredPeerVersion is set if a peer's settings version has risen since its file was last written.
 	hasUnstoredPeerVersion bool
-	peersWrite             *durable.Task
+	files                  *durable.FileSet
 }
 
 type popState struct {
@@ -95,6 +95,7 @@ type popState struct {
 func New(env role.Environment) *Agent {
 	a := &Agent{edgeClocks: player.ClockProofs{}, verdicts: verdictTable{}, env: env}
 	a.liveEdges.byClock = map[player.ClockID]liveEdge{}
+	a.files = durable.NewFileSet(env.FileSystem, env.DataDirectory, env.RunInBackground, env.Logger)
 	a.loadPeerVersions()
 	a.Reconfigure(env.StartedAt, env.Settings)
 	return a
@@ -297,6 +298,7 @@ func (a *Agent) Tick(now clock.Millis) {
 	}
 	a.sendHeartbeats(now)
 	a.storePeerVersions()
+	a.files.CheckFiles(now)
 	a.forwardReadings(now)
 	for _, p := range a.pops {
 		if p != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"path/filepath"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -79,14 +78,13 @@ type meterBaselines struct {
 	pops []meterBaseline
 	// stored is the content of the file, or nil before it was read.
 	stored *message.MeterReadings
-	write  *durable.Task
 }
 
 // attach records the readings of outgoing, and adds the baselines of all PoPs to it.
-func (b *meterBaselines) attach(env role.Environment, outgoing *message.MeterReadings) {
+func (b *meterBaselines) attach(env role.Environment, files *durable.FileSet, outgoing *message.MeterReadings) {
 	b.pops = sliceutil.Extend(b.pops, len(env.Settings.Topology.Pops))
 	if b.stored == nil {
-		b.load(env)
+		b.load(env, files)
 	}
 	for _, reading := range outgoing.Readings {
 		b.pops[reading.Pop].recordReading(env.Settings.Topology.Windows, reading)
@@ -104,18 +102,15 @@ func (b *meterBaselines) attach(env role.Environment, outgoing *message.MeterRea
 		}
 	}
 	outgoing.WindowBaselines = append(outgoing.WindowBaselines, windowStarts...)
-	if b.write.IsDone() && !slices.Equal(windowStarts, b.stored.WindowBaselines) {
-		b.store(env, &message.MeterReadings{WindowBaselines: windowStarts})
+	if files.GetLastWrite().IsDone() && !slices.Equal(windowStarts, b.stored.WindowBaselines) {
+		b.stored = &message.MeterReadings{WindowBaselines: windowStarts}
+		files.Write(datadir.MetersFile, b.stored, "")
 	}
 }
 
-func buildBaselinePath(env role.Environment) string {
-	return filepath.Join(env.DataDirectory, datadir.MetersFile)
-}
-
-func (b *meterBaselines) load(env role.Environment) {
+func (b *meterBaselines) load(env role.Environment, files *durable.FileSet) {
 	b.stored = &message.MeterReadings{}
-	if err := durable.ReadMessage(env.FileSystem, buildBaselinePath(env), b.stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if _, err := files.Read(datadir.MetersFile, b.stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		env.Logger.Warn("stored meter readings are unreadable", "error", err)
 	}
 	for _, reading := range b.stored.WindowBaselines {
@@ -124,15 +119,4 @@ func (b *meterBaselines) load(env role.Environment) {
 			baseline.first, baseline.windowStart = cmp.Or(baseline.first, reading), reading
 		}
 	}
-}
-
-func (b *meterBaselines) store(env role.Environment, content *message.MeterReadings) {
-	b.stored = content
-	b.write = env.RunInBackground.Start(func() error {
-		err := durable.WriteMessage(env.FileSystem, buildBaselinePath(env), content)
-		if err != nil {
-			env.Logger.Warn("meter readings not stored", "error", err)
-		}
-		return err
-	})
 }

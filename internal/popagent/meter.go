@@ -122,7 +122,7 @@ func (a *Agent) sendReadings(now clock.Millis) {
 		}
 	}
 	a.meterSentAt = now
-	a.baselines.attach(a.env, readings)
+	a.baselines.attach(a.env, a.files, readings)
 	readings.Readings = append(repeated, readings.Readings...)
 	for _, ledger := range a.env.Settings.Topology.ListNodes(config.RoleLedger) {
 		a.env.Send(ledger, readings)

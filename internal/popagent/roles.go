@@ -3,14 +3,12 @@ package popagent
 import (
 	"errors"
 	"io/fs"
-	"path/filepath"
 	"slices"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/storage/datadir"
-	"kiwara.example/steer/internal/storage/durable"
 )
 
 // isAddressed reports whether a report of pop with useStandby gives its headroom to this agent.
@@ -76,13 +74,11 @@ func (a *Agent) listStandbyPops(peerID topology.NodeID) (pops []uint32) {
 	return pops
 }
 
-func (a *Agent) buildPeersPath() string { return filepath.Join(a.env.DataDirectory, datadir.PeersFile) }
-
 // loadPeerVersions lets a restarted agent use a role whose former holder is down now, but has confirmed the change before. A
 // missing or outdated file only makes it wait for a heartbeat.
 func (a *Agent) loadPeerVersions() {
 	stored := &message.AgentPeers{}
-	if err := durable.ReadMessage(a.env.FileSystem, a.buildPeersPath(), stored); err != nil {
+	if _, err := a.files.Read(datadir.PeersFile, stored); err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			a.env.Logger.Warn("stored settings versions of peers are unreadable", "error", err)
 		}
@@ -95,7 +91,7 @@ func (a *Agent) loadPeerVersions() {
 
 // storePeerVersions starts to write the peers' settings versions if one has changed, and the settings have a change of roles.
 func (a *Agent) storePeerVersions() {
-	if !a.hasUnstoredPeerVersion || len(a.env.Settings.GetMessage().GetAgentRoleChanges()) == 0 || !a.peersWrite.IsDone() {
+	if !a.hasUnstoredPeerVersion || len(a.env.Settings.GetMessage().GetAgentRoleChanges()) == 0 || !a.files.GetLastWrite().IsDone() {
 		return
 	}
 	a.hasUnstoredPeerVersion = false
@@ -103,12 +99,5 @@ func (a *Agent) storePeerVersions() {
 	for _, other := range a.peers {
 		content.Peers = append(content.Peers, &message.AgentPeer{Agent: string(other.id), SettingsVersion: other.settingsVersion})
 	}
-	env, path := a.env, a.buildPeersPath()
-	a.peersWrite = env.RunInBackground.Start(func() error {
-		err := durable.WriteMessage(env.FileSystem, path, content)
-		if err != nil {
-			env.Logger.Warn("settings versions of peers not stored", "error", err)
-		}
-		return err
-	})
+	a.files.Write(datadir.PeersFile, content, "")
 }

@@ -15,6 +15,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/durable"
 	"kiwara.example/steer/internal/storage/vfs"
 )
@@ -25,6 +26,8 @@ const (
 	maxDiskShare   = 0.25
 	// maxSummaryBytes exceeds the size of a summary's frame with the most providers.
 	maxSummaryBytes = 4 << 10
+	// checkedBytesPerCall is the size of the files that one CheckNextFiles reads.
+	checkedBytesPerCall = 64 << 20
 )
 
 // Encode returns the content of the minute's file.
@@ -60,6 +63,9 @@ type Store struct {
 	files map[clock.Millis]storedFile
 	// prunedUntil is the time before which no minute is kept.
 	prunedUntil clock.Millis
+
+	// checkedUntil belongs to CheckNextFiles.
+	checkedUntil clock.Millis
 }
 
 type storedFile struct {
@@ -75,7 +81,7 @@ func OpenStore(fileSystem vfs.FS, directory string) (*Store, error) {
 		return s, nil
 	}
 	for _, name := range names {
-		if strings.HasSuffix(name, ".pb") {
+		if strings.HasSuffix(name, datadir.MessageSuffix) {
 			path := filepath.Join(directory, name)
 			err = errors.Join(err, s.setAside(path, s.loadSummary(path)))
 		}
@@ -141,6 +147,25 @@ func (s *Store) Read(start clock.Millis) ([]byte, error) {
 		delete(s.files, start)
 	}
 	return data, s.setAside(s.getPath(start), err)
+}
+
+// CheckNextFiles reads the files in turn, and sets aside those that are damaged. Its calls must not overlap.
+func (s *Store) CheckNextFiles() (err error) {
+	byteCount := 0
+	for _, summary := range s.ListSummaries() {
+		if start := clock.Millis(summary.StartMs); start >= s.checkedUntil {
+			data, readErr := s.Read(start)
+			if !errors.Is(readErr, fs.ErrNotExist) {
+				err = errors.Join(err, readErr)
+			}
+			if byteCount += len(data); byteCount >= checkedBytesPerCall {
+				s.checkedUntil = start + 1
+				return err
+			}
+		}
+	}
+	s.checkedUntil = 0
+	return err
 }
 
 // Needs reports whether Write would keep the minute of summary.

@@ -26,10 +26,10 @@ const diskUsageInterval = 10 * clock.Second
 // passes nothing on until another node has confirmed or replaced them. It names the directory once its replicas, if it has
 // any, have recovered too.
 type dataFiles struct {
-	fileSystem      vfs.FS
-	dataDirectory   string
-	deploymentID    string
-	runInBackground durable.Runner
+	fileSystem    vfs.FS
+	dataDirectory string
+	deploymentID  string
+	files         *durable.FileSet
 	// unstoredIdentity is nil once the directory names its owner.
 	unstoredIdentity *message.Identity
 	// isUnconfirmed is set while the settings and unconfirmedFreeze may be foreign.
@@ -48,7 +48,8 @@ type dataFiles struct {
 // since peers have both.
 func (n *Node) openDataDirectory(options Options) error {
 	n.dataFiles = dataFiles{
-		fileSystem: options.FileSystem, dataDirectory: options.DataDirectory, deploymentID: options.DeploymentID, runInBackground: options.RunInBackground,
+		fileSystem: options.FileSystem, dataDirectory: options.DataDirectory, deploymentID: options.DeploymentID,
+		files: durable.NewFileSet(options.FileSystem, options.DataDirectory, options.RunInBackground, n.logger),
 	}
 	if err := durable.CreateDirectory(n.fileSystem, n.dataDirectory); err != nil {
 		return fmt.Errorf("create the data directory: %w", err)
@@ -60,6 +61,8 @@ func (n *Node) openDataDirectory(options Options) error {
 	}
 	if !isIdentified {
 		n.unstoredIdentity = identity
+	} else if _, err := n.files.Read(datadir.IdentityFile, identity); err != nil {
+		return err
 	}
 	storedFreeze := &message.Freeze{}
 	storedSettings := &message.Settings{}
@@ -98,11 +101,10 @@ func (n *Node) openDataDirectory(options Options) error {
 // readFile leaves content empty if the file is absent or damaged. It fails only for the format of a later release.
 // isOwn reports whether the file names this deployment.
 func (n *Node) readFile(name string, content proto.Message) (isOwn bool, err error) {
-	path := filepath.Join(n.dataDirectory, name)
-	deploymentID, err := durable.ReadOwnedMessage(n.fileSystem, path, content)
+	deploymentID, err := n.files.Read(name, content)
 	if errors.Is(err, durable.ErrDamaged) && n.unstoredIdentity != nil {
 		// In format version 1, the file is the bare message.
-		data, readErr := durable.ReadFile(n.fileSystem, path)
+		data, readErr := durable.ReadFile(n.fileSystem, filepath.Join(n.dataDirectory, name))
 		err = errors.Join(readErr, proto.Unmarshal(data, content))
 	}
 	if errors.Is(err, durable.ErrFormatVersion) {
@@ -117,19 +119,12 @@ func (n *Node) readFile(name string, content proto.Message) (isOwn bool, err err
 
 // writeFile stores content, which must not change, in the background. A node obeys an order that it cannot store.
 func (n *Node) writeFile(name string, content proto.Message) {
-	previous := n.lastWrite
 	deploymentID := n.deploymentID
 	if n.isUnconfirmed {
 		deploymentID = ""
 	}
-	n.lastWrite = n.runInBackground.Start(func() error {
-		_ = previous.Wait() // It has logged its error.
-		err := durable.WriteOwnedMessage(n.fileSystem, filepath.Join(n.dataDirectory, name), content, deploymentID)
-		if err != nil {
-			n.logger.Error("file not stored", "file", name, "error", err)
-		}
-		return err
-	})
+	n.files.Write(name, content, deploymentID)
+	n.lastWrite = n.files.GetLastWrite()
 }
 
 // GetLastWrite returns the write of the file that the node has changed last. Wait for it outside the node's calls.
@@ -177,8 +172,10 @@ func (n *Node) isRecovering() bool {
 	return n.replicas != nil && n.replicas.IsRecovering()
 }
 
-// maintainDataDirectory names the directory once its content is confirmed, and applies the audit log's retention.
+// maintainDataDirectory names the directory once its content is confirmed, repairs its small files, and applies the audit
+// log's retention.
 func (n *Node) maintainDataDirectory() {
+	n.files.CheckFiles(n.now)
 	if n.unstoredIdentity != nil && !n.isUnconfirmed && !n.isRecovering() {
 		n.writeFile(datadir.IdentityFile, n.unstoredIdentity)
 		n.unstoredIdentity = nil

@@ -219,7 +219,7 @@ func (n *Node) Flush() error {
 
 // Close releases the node's files.
 func (n *Node) Close() error {
-	_ = n.lastWrite.Wait() // It has logged its error.
+	_ = n.files.GetLastWrite().Wait() // It has logged its error.
 	return n.core.Close()
 }
 

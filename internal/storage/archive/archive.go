@@ -5,13 +5,11 @@ package archive
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -81,10 +79,12 @@ func (d Directory) runOnGroups(operation func(group uint32) (audit.Summary, erro
 	return results, err
 }
 
-// Verify checks every file: each record of each group, each snapshot against a replay, the Raft store and the small files.
+// Verify checks every file: each record of each group, each snapshot against a replay, the Raft store, the log
+// samples and the small files.
 func (d Directory) Verify() ([]Result, error) {
 	results, err := d.verifyAuditLogs()
-	return results, errors.Join(err, replica.VerifyStore(d.FileSystem, d.Path, d.listLeftShards()), d.verifySmallFiles())
+	return results, errors.Join(err, replica.VerifyStore(d.FileSystem, d.Path, d.listLeftShards()), d.verifyFrames(datadir.LogSamplesFile),
+		d.verifySmallFiles())
 }
 
 // listLeftShards returns the shards that a controller's stored settings place on other nodes. verifySmallFiles reports
@@ -101,19 +101,6 @@ func (d Directory) listLeftShards() (left []replica.GroupID) {
 		}
 	}
 	return left
-}
-
-func (d Directory) verifySmallFiles() (err error) {
-	for _, name := range []string{datadir.IdentityFile, datadir.SettingsFile, datadir.FreezeFile, datadir.MetersFile, datadir.PositionsFile} {
-		readErr := durable.ReadMessage(d.FileSystem, filepath.Join(d.Path, name), &emptypb.Empty{})
-		if !errors.Is(readErr, fs.ErrNotExist) {
-			err = errors.Join(err, readErr)
-		} else if name == datadir.IdentityFile {
-			// The files of format version 1 have no checksum.
-			return nil
-		}
-	}
-	return err
 }
 
 func (d Directory) verifyAuditLogs() ([]Result, error) {
@@ -145,7 +132,8 @@ func (d Directory) Prune(before clock.Millis) ([]Result, error) {
 	})
 }
 
-// BackUp copies every group's log, the log samples and the node's identity and settings to destination, which must have none, and verifies the copy.
+// BackUp copies every group's log, the log samples and the node's identity and settings to destination, which must have none, and verifies the copy
+// and the checksums of the other files.
 func (d Directory) BackUp(destination Directory) ([]Result, error) {
 	if existing, err := audit.ListGroups(destination.FileSystem, destination.Path); err != nil || len(existing) > 0 {
 		return nil, errors.Join(err, fmt.Errorf("%s must be a new directory", destination.Path))
@@ -170,26 +158,11 @@ func (d Directory) BackUp(destination Directory) ([]Result, error) {
 		return results, err
 	}
 	// The samples are copied last, so that they have the lines of the copied sums.
-	return results, destination.mergeLogSamples(d.FileSystem, d.Path)
-}
-
-// mergeLogSamples gives d the log samples of the directories at paths. Without them, a restored ledger could not tell a new
-// line from one that its sums already have.
-func (d Directory) mergeLogSamples(source vfs.FS, paths ...string) error {
-	var merged []byte
-	for _, path := range paths {
-		content, err := durable.ReadFrames(source, filepath.Join(path, datadir.LogSamplesFile))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		// A running ledger may be appending the last frame.
-		for size, err := durable.ParseFrame(content, &emptypb.Empty{}); err == nil; size, err = durable.ParseFrame(content, &emptypb.Empty{}) {
-			merged = append(merged, content[:size]...)
-			content = content[size:]
-		}
+	if err := d.copyLogSamples(destination); err != nil {
+		return results, err
 	}
-	if merged == nil {
-		return nil
+	if err := errors.Join(d.verifyFrames(datadir.RaftStoreFile), d.verifySmallFiles()); err != nil {
+		return results, fmt.Errorf("the backup has every record and log sample, but its source has damaged files: %w", err)
 	}
-	return durable.WriteFile(d.FileSystem, filepath.Join(d.Path, datadir.LogSamplesFile), merged)
+	return results, nil
 }

@@ -2,17 +2,74 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"kiwara.example/steer/internal/admin/minutes"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/disk"
+	"kiwara.example/steer/internal/protocol/experience"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/durable"
 )
+
+func TestDamageOfAnyFileFailsVerifyAndBackup(t *testing.T) {
+	c := runScenario(t, testScenario, nil)
+	ledger := c.ListProcesses(config.RoleLedger)[0]
+	sample := &message.LogChanges{Version: 7}
+	stored := &message.StoredFile{FormatVersion: 2, Content: []byte{8, 1}}
+	contentByName := map[string][]byte{
+		datadir.LogSamplesFile:                     durable.AppendFrame(durable.AppendFrame(nil, sample), sample),
+		datadir.HistoryDirectory + "/incidents.pb": durable.AppendFrame(nil, stored),
+		datadir.MinuteDirectory + "/60000.pb":      minutes.NewMinute(&message.MinuteSummary{StartMs: 60_000}, []experience.Cell{{}}).Encode(),
+	}
+	for _, name := range datadir.MessageFiles {
+		contentByName[name] = durable.AppendFrame(nil, stored)
+	}
+	for _, name := range []string{datadir.IdentityFile, datadir.SettingsFile, datadir.RaftStoreFile} {
+		var err error
+		contentByName[name], err = durable.ReadFile(ledger.GetDisk(), filepath.Join(cluster.DataDirectory, name))
+		require.NoError(t, err)
+	}
+	for name, content := range contentByName {
+		for _, mask := range []byte{0, 1} {
+			source := Directory{ledger.GetDisk().Copy(), cluster.DataDirectory}
+			path, written := filepath.Join(source.Path, name), bytes.Clone(content)
+			written[durable.FrameHeaderSize+1] ^= mask
+			require.NoError(t, errors.Join(durable.CreateDirectory(source.FileSystem, filepath.Dir(path)), durable.WriteFile(source.FileSystem, path, written)))
+			_, verifyErr := source.Verify()
+			_, backupErr := source.BackUp(Directory{disk.New(), "/backup"})
+			for _, err := range []error{verifyErr, backupErr} {
+				if (mask == 0) != (err == nil) || err != nil && !strings.Contains(err.Error(), name) {
+					t.Errorf("%s with the mask %d gives the error %v", name, mask, err)
+				}
+			}
+		}
+	}
+}
+
+func TestRestoreRefusesDamagedLogSamplesBeforeItWrites(t *testing.T) {
+	c := runScenario(t, testScenario, nil)
+	source, image := listDirectories(c, config.RoleLedger)[0], disk.New()
+	frame := durable.AppendFrame(nil, &message.LogChanges{Version: 7})
+	require.NoError(t, durable.WriteFile(source.FileSystem, filepath.Join(source.Path, datadir.LogSamplesFile), append(frame[1:], frame...)))
+	_, backupErr := source.BackUp(Directory{image, "/backup"})
+	options := RestoreOptions{
+		Topology: c.GetTopology(), Self: c.GetTopology().FindNode("ledger-1"), DeploymentID: c.GetDeploymentID(), Now: 1, BackupPaths: []string{"/backup"},
+	}
+	if _, err := (Directory{image, "/data"}).Restore(options); !errors.Is(backupErr, durable.ErrDamaged) || !errors.Is(err, durable.ErrDamaged) {
+		t.Errorf("the backup gives the error %v and the restore %v, expected %v", backupErr, err, durable.ErrDamaged)
+	}
+	require.NoError(t, image.Remove(filepath.Join("/backup", datadir.LogSamplesFile)))
+	_, err := Directory{image, "/data"}.Restore(options)
+	require.NoError(t, err)
+}
 
 func TestRestoreKeepsTheLogSamplesOfEveryBackup(t *testing.T) {
 	c := runScenario(t, testScenario, nil)

@@ -77,13 +77,17 @@ func (d Directory) Restore(options RestoreOptions) (result RestoreResult, err er
 	if _, err := datadir.CheckIdentity(d.FileSystem, d.Path, identity); err != nil {
 		return result, err
 	}
+	samples, err := mergeLogSamples(d.FileSystem, options.BackupPaths)
+	if err != nil {
+		return result, err
+	}
 	result.Sources, err = replica.Restore(restore)
 	if err == nil && result.Settings != nil {
 		// The ledgers need each other's new addresses before they can commit the halt.
 		err = durable.WriteOwnedMessage(d.FileSystem, filepath.Join(d.Path, datadir.SettingsFile), result.Settings, options.DeploymentID)
 	}
-	if err == nil {
-		err = d.mergeLogSamples(d.FileSystem, options.BackupPaths...)
+	if err == nil && len(samples) > 0 {
+		err = durable.WriteFile(d.FileSystem, filepath.Join(d.Path, datadir.LogSamplesFile), samples)
 	}
 	if err != nil {
 		return result, err

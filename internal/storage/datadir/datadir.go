@@ -34,8 +34,25 @@ const (
 	ClocksFile = "clocks.pb"
 )
 
-// LogSamplesFile holds a ledger's samples of the CDN logs, as frames of message.LogChanges.
-const LogSamplesFile = "samples.log"
+// MessageFiles lists the files above.
+var MessageFiles = []string{IdentityFile, SettingsFile, FreezeFile, UnconfirmedSettingsFile, MetersFile, PeersFile, PositionsFile, ClocksFile}
+
+// Frames are appended to each of these files.
+const (
+	// RaftStoreFile holds the Raft logs of a controller or ledger, as frames of message.StoreFrame.
+	RaftStoreFile = "raft.log"
+	// LogSamplesFile holds a ledger's samples of the CDN logs, as frames of message.LogChanges.
+	LogSamplesFile = "samples.log"
+)
+
+// The files of these directories of a ledger have the suffix MessageSuffix.
+const (
+	// HistoryDirectory has one message.StatusHistory in each file.
+	HistoryDirectory = "history"
+	// MinuteDirectory has the files of a minutes.Store.
+	MinuteDirectory = "minutes"
+	MessageSuffix   = ".pb"
+)
 
 // ErrForeign means that a data directory or a backup belongs to another deployment or node.
 var ErrForeign = errors.New("foreign directory")

@@ -3,8 +3,10 @@ package durable
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 
@@ -77,8 +79,18 @@ func ReadFrames(fileSystem vfs.FS, path string) ([]byte, error) {
 	return content.Bytes(), nil
 }
 
-// MeasureValidFrames returns the size of the frames in the file at path before the first that is torn or damaged.
-func MeasureValidFrames(fileSystem vfs.FS, path string) (size int, err error) {
+// CheckFrames returns an error if the file at path is missing or unreadable, or does not start with size bytes of valid
+// frames. It may run beside an append.
+func CheckFrames(fileSystem vfs.FS, path string, size int) error {
+	validSize, err := measureValidFrames(fileSystem, path)
+	if IsTransient(err) || err == nil && validSize >= size {
+		return nil
+	}
+	return fmt.Errorf("%s has %d valid bytes, expected %d: %w", path, validSize, size, cmp.Or(err, ErrDamaged))
+}
+
+// measureValidFrames returns the size of the frames in the file at path before the first that is torn or damaged.
+func measureValidFrames(fileSystem vfs.FS, path string) (size int, err error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return 0, err

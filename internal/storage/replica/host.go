@@ -313,7 +313,7 @@ func (h *Host) Close() error {
 	h.checkError(errors.New("the replica host is closed"))
 	_ = h.storeCheck.task.Wait() // The check below supersedes it.
 	err := errors.Join(h.pruneTask.Wait(), h.store.finishSyncs())
-	if isHealthy && err == nil && h.store.checkFile(h.store.size) != nil {
+	if isHealthy && err == nil && durable.CheckFrames(h.store.fileSystem, h.store.path, h.store.size) != nil {
 		err = h.store.rewrite()
 	}
 	for _, g := range h.groups {

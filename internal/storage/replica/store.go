@@ -12,12 +12,13 @@ import (
 
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/durable"
 	"kiwara.example/steer/internal/storage/vfs"
 )
 
 const (
-	storeFileName = "raft.log"
+	storeFileName = datadir.RaftStoreFile
 	lockFileName  = "LOCK"
 	// storeFormatVersion 2 has the frames of version 1. It locks out a8c4d8d, which would apply their entries differently.
 	storeFormatVersion = 2

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"cmp"
-	"fmt"
-
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/storage/durable"
 )
@@ -35,16 +32,6 @@ func (h *Host) checkStore() {
 	if h.uptime >= c.nextAt && !h.store.isDamaged && !h.store.isRewriting() {
 		s := h.store
 		size := s.size
-		*c = storeCheck{h.env.RunInBackground.Start(func() error { return s.checkFile(size) }), s.rewriteCount, h.uptime + storeCheckInterval}
+		*c = storeCheck{h.env.RunInBackground.Start(func() error { return durable.CheckFrames(s.fileSystem, s.path, size) }), s.rewriteCount, h.uptime + storeCheckInterval}
 	}
-}
-
-// checkFile returns an error if the store's file is missing or unreadable, or does not start with size bytes of valid
-// frames. It may run beside a write.
-func (s *store) checkFile(size int) error {
-	validSize, err := durable.MeasureValidFrames(s.fileSystem, s.path)
-	if durable.IsTransient(err) || err == nil && validSize >= size {
-		return nil
-	}
-	return fmt.Errorf("%s has %d valid bytes, expected %d: %w", s.path, validSize, size, cmp.Or(err, durable.ErrDamaged))
 }
