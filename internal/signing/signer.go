@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -62,6 +64,8 @@ type providerSigner struct {
 type Signer struct {
 	providers []providerSigner
 	lifetime  time.Duration
+	// labelHashSum is that of a Coverage.
+	labelHashSum uint64
 }
 
 // NewSigner returns an error unless keys has an active key of the right form for each provider that signs.
@@ -80,6 +84,7 @@ func NewSigner(deployment *config.Deployment, keys *Keys) (*Signer, error) {
 			entry.directories = append(entry.directories, provider.Signing.GetDirectory(channel.Name))
 		}
 		signer.providers = append(signer.providers, entry)
+		signer.labelHashSum += xxhash.Sum64String(entry.label)
 	}
 	return signer, nil
 }
@@ -99,8 +104,9 @@ func newScheme(name config.SigningScheme, key Key) scheme {
 
 // Coverage is what an edge needs to know of a session's signatures to renew them. The zero value is that of a token without any.
 type Coverage struct {
-	ExpiresAt     clock.Millis
-	ProviderCount int
+	ExpiresAt clock.Millis
+	// labelHashSum identifies the set of the providers that have a signature.
+	labelHashSum uint64
 }
 
 // ParseToken splits a signed token into the playback token and the coverage that it states. It verifies nothing.
@@ -108,14 +114,20 @@ func ParseToken(signed []byte) (token []byte, coverage Coverage) {
 	token, fields, _ := bytes.Cut(signed, []byte{FieldSeparator})
 	if index := bytes.LastIndexByte(fields, FieldSeparator); index >= 0 {
 		expiry, _ := strconv.ParseUint(string(fields[index+1:]), 10, 40)
-		coverage = Coverage{ExpiresAt: clock.Millis(expiry) * clock.Second, ProviderCount: bytes.Count(fields, []byte{FieldSeparator})}
+		coverage.ExpiresAt = clock.Millis(expiry) * clock.Second
+		for field := range bytes.SplitSeq(fields[:index], []byte{FieldSeparator}) {
+			// The field of a ceiling group has no label.
+			if label, _, isSignature := bytes.Cut(field, []byte{labelSeparator}); isSignature {
+				coverage.labelHashSum += xxhash.Sum64(label)
+			}
+		}
 	}
 	return token, coverage
 }
 
-// NeedsRenewal reports whether signatures with coverage lack a provider, or have less than half of their lifetime left.
+// NeedsRenewal reports whether signatures with coverage are of other providers than those that sign, or have less than half of their lifetime left.
 func (s *Signer) NeedsRenewal(now clock.Millis, coverage Coverage) bool {
-	return len(s.providers) > 0 && (coverage.ProviderCount < len(s.providers) || coverage.ExpiresAt-now < clock.FromDuration(s.lifetime)/2)
+	return len(s.providers) > 0 && (coverage.labelHashSum != s.labelHashSum || coverage.ExpiresAt-now < clock.FromDuration(s.lifetime)/2)
 }
 
 // AppendSignatures appends what follows the playback token in a session's URLs, which is nothing if no provider signs.
@@ -131,6 +143,6 @@ func (s *Signer) AppendSignatures(text []byte, now clock.Millis, session uint64,
 		text = append(append(text, FieldSeparator), provider.label...)
 		text = provider.appendSignature(append(text, labelSeparator), c)
 	}
-	coverage := Coverage{ExpiresAt: clock.Millis(c.expiry) * clock.Second, ProviderCount: len(s.providers)}
+	coverage := Coverage{ExpiresAt: clock.Millis(c.expiry) * clock.Second, labelHashSum: s.labelHashSum}
 	return strconv.AppendInt(append(text, FieldSeparator), c.expiry, 10), coverage
 }

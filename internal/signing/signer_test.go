@@ -74,8 +74,11 @@ func TestSignedTokenStatesItsCoverage(t *testing.T) {
 	expectEqual(t, "parsed coverage", parsed, coverage)
 	expectEqual(t, "renewal after 11 h", signer.NeedsRenewal(startTime+11*clock.Hour, coverage), false)
 	expectEqual(t, "renewal after 12 h", signer.NeedsRenewal(startTime+12*clock.Hour, coverage), true)
-	coverage.ProviderCount--
-	expectEqual(t, "renewal without a provider", signer.NeedsRenewal(startTime, coverage), true)
+	field := regexp.MustCompile(`\.p1~[\w~-]+`)
+	for replacement, expected := range map[string]bool{"": true, ".former~1": true, ".g0-0-0-1": true, ".g0-0-0-1.p1~1": false} {
+		_, parsed = ParseToken(field.ReplaceAll(signed, []byte(replacement)))
+		expectEqual(t, "renewal with the field "+replacement, signer.NeedsRenewal(startTime, parsed), expected)
+	}
 }
 
 func TestLongestSignedTokenFitsTheLimitOfFFmpeg(t *testing.T) {
