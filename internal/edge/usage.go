@@ -24,31 +24,55 @@ type usageReporter struct {
 }
 
 // CountLogLines counts as spend the lines of one request that have key. newestAt is the time of the newest, or 0. It returns
-// the version that AreLogLinesStored takes, which is 0 if they do not count.
+// the version that CheckLogLinesStored takes, which is 0 if they do not count.
 func (e *Edge) CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line, newestAt clock.Millis) (version uint64) {
 	t := e.env.Settings.Topology
 	e.usage.loggedAtMs = sliceutil.Extend(e.usage.loggedAtMs, int(key.Pop)+1)
 	e.usage.loggedAtMs[key.Pop] = max(e.usage.loggedAtMs[key.Pop], int64(newestAt))
 	// Any other PoP reports these bytes with its meter.
-	if !t.Pops[key.Pop].IsDeclared || !key.IsOpen(now, t.Windows) {
+	if !t.Pops[key.Pop].IsDeclared || !key.IsOpen(now, t.Windows) || e.usage.logs.IsClosed(t, key.Window) {
 		return 0
+	}
+	arrivalRank := key.RankArrival(now, t.Windows)
+	for index := range lines {
+		lines[index].ArrivalRank = arrivalRank
 	}
 	e.usage.logs.AddDelivery(key, lines)
 	return e.usage.logs.GetVersion()
 }
 
-// AreLogLinesStored reports whether a majority of the ledgers have stored the lines up to version. Otherwise it returns a
-// channel that is closed when that may have changed.
-func (e *Edge) AreLogLinesStored(now clock.Millis, version uint64) (isStored bool, changed <-chan struct{}) {
-	u := &e.usage
-	if u.logs.FindStoredVersion(e.env.Settings.Topology) >= version {
-		return true, nil
+// IsLogTextHashed is linesample.Set.IsTextHashed for window. Until the ledgers have told that, it returns a channel that is closed
+// when they may have.
+func (e *Edge) IsLogTextHashed(now clock.Millis, window topology.BudgetWindow) (isTextHashed bool, changed <-chan struct{}) {
+	if !e.usage.logs.HasMajorityReceipts(e.env.Settings.Topology) {
+		e.usage.logs.PollLedgers(now)
+		return false, e.requestLogReceipts(now)
 	}
+	return e.usage.logs.IsTextHashed(window), nil
+}
+
+// CheckLogLinesStored returns nil if a majority of the ledgers have stored the lines up to version, whose oldest window is
+// firstWindow. Otherwise it returns a channel that is closed when that may have changed.
+func (e *Edge) CheckLogLinesStored(now clock.Millis, version uint64, firstWindow topology.BudgetWindow) (changed <-chan struct{}) {
+	logs, t := &e.usage.logs, e.env.Settings.Topology
+	e.deleteExpiredLogs(now)
+	if logs.FindStoredVersion(t) >= version && !logs.IsClosed(t, firstWindow) {
+		return nil
+	}
+	return e.requestLogReceipts(now)
+}
+
+func (e *Edge) deleteExpiredLogs(now clock.Millis) {
+	e.usage.logs.DeleteBefore(linesample.FindFirstRetainedWindow(now, e.env.Settings.Topology.Windows))
+}
+
+func (e *Edge) requestLogReceipts(now clock.Millis) <-chan struct{} {
+	u := &e.usage
 	u.logs.SendChanges(now, &e.env)
 	if u.receiptSignal == nil {
 		u.receiptSignal = make(chan struct{})
 	}
-	return false, u.receiptSignal
+	return u.receiptSignal
 }
 
 func (e *Edge) recordLogReceipt(from topology.NodeID, receipt *message.LogReceipt) {
@@ -63,6 +87,7 @@ func (e *Edge) recordLogReceipt(from topology.NodeID, receipt *message.LogReceip
 func (e *Edge) sendUsage(now clock.Millis) {
 	u := &e.usage
 	t := e.env.Settings.Topology
+	e.deleteExpiredLogs(now)
 	u.logs.SendChanges(now, &e.env)
 	if now-u.sentAt < usageInterval {
 		return

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/message"
@@ -39,6 +40,8 @@ type logStore struct {
 	linesample.Publisher
 	// sources is keyed by incarnation.
 	sources map[uint64]*logSource
+	// completeAt has, for each other ledger, the last time up to which this one has merged all of its changes.
+	completeAt map[topology.NodeID]clock.Millis
 	// write, unless nil, stores the changes up to writtenVersion and each source's writtenVersion.
 	write          *durable.Task
 	writtenVersion uint64
@@ -64,7 +67,7 @@ type logSource struct {
 
 // openLogStore reads the valid frames of the file. After any damage, the other replicas and the edges send everything again.
 func openLogStore(env *role.Environment) (*logStore, error) {
-	s := &logStore{sources: map[uint64]*logSource{}}
+	s := &logStore{sources: map[uint64]*logSource{}, completeAt: map[topology.NodeID]clock.Millis{}}
 	content, err := durable.ReadFile(env.FileSystem, buildLogSamplesPath(env))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.IsUnreadable(err) {
 		return nil, err
@@ -88,6 +91,7 @@ func openLogStore(env *role.Environment) (*logStore, error) {
 	return s, nil
 }
 
+// receiveChanges takes nothing from an edge while the store is full. The ledgers' changes are what lets a leader empty it.
 func (s *logStore) receiveChanges(now clock.Millis, env *role.Environment, from topology.NodeID, changes *message.LogChanges) {
 	source := s.sources[changes.Incarnation]
 	if source == nil {
@@ -95,14 +99,25 @@ func (s *logStore) receiveChanges(now clock.Millis, env *role.Environment, from 
 		s.sources[changes.Incarnation] = source
 	}
 	source.node, source.receivedAt = from, now
-	if changes.AfterVersion <= source.mergedVersion && changes.Version > source.mergedVersion {
+	t := env.Settings.Topology
+	isFromLedger := slices.Contains(t.ListNodes(config.RoleLedger), from)
+	if changes.AfterVersion <= source.mergedVersion && changes.Version > source.mergedVersion && (isFromLedger || !s.IsFull(now, t.Windows)) {
 		s.MergeChanges(changes)
 		source.mergedVersion = changes.Version
 		s.isDirty = true
 	}
-	if source.storedVersion == source.mergedVersion {
-		env.Send(from, &message.LogReceipt{Incarnation: changes.Incarnation, Version: source.storedVersion})
+	if isFromLedger && changes.Version <= source.mergedVersion {
+		s.completeAt[from] = max(s.completeAt[from], min(now, clock.Millis(changes.SentAtMs)))
 	}
+	if source.storedVersion == source.mergedVersion {
+		env.Send(from, s.NewReceipt(changes.Incarnation, source.storedVersion))
+	}
+}
+
+// findCompleteTime returns a time before which no line was confirmed that the store lacks. Each is on a majority of the ledgers.
+func (s *logStore) findCompleteTime(now clock.Millis, env *role.Environment) clock.Millis {
+	s.completeAt[env.Self] = now
+	return linesample.FindMajorityValue(env.Settings.Topology, func(ledger topology.NodeID) clock.Millis { return s.completeAt[ledger] })
 }
 
 // flush confirms a finished write, and starts the next. A failed write delays only the receipts.
@@ -152,7 +167,7 @@ func (s *logStore) sendReceipts(env *role.Environment) {
 	for _, incarnation := range slices.Sorted(maps.Keys(s.sources)) {
 		source := s.sources[incarnation]
 		if source.storedVersion < source.writtenVersion && source.node != "" {
-			env.Send(source.node, &message.LogReceipt{Incarnation: incarnation, Version: source.writtenVersion})
+			env.Send(source.node, s.NewReceipt(incarnation, source.writtenVersion))
 		}
 		source.storedVersion = source.writtenVersion
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // findPop returns the PoP that request or the batch names, or else one with the request's host. If no PoP has that host, a
-// valid token still shows that the sender's provider has served a session. isNamed is then false.
+// token still shows that the sender's provider has served a session, even if its key is retired. isNamed is then false.
 func (b *logBatch) findPop(state *playback.State, isValid bool, request *cdnlog.Request) (pop topology.PopID, isNamed bool, err error) {
 	t := b.catalog.topology
 	name := request.Pop
@@ -31,7 +31,7 @@ func (b *logBatch) findPop(state *playback.State, isValid bool, request *cdnlog.
 	}
 	holders := b.catalog.hosts.findHolders(request.Host)
 	isNamed = len(holders) > 0
-	if !isNamed && isValid && b.scope.IsLimited {
+	if !isNamed && cdnlog.HasTokenSyntax(request.Token) && b.scope.IsLimited {
 		for index := range t.Pops {
 			if t.Deployment.Pops[index].Provider == b.scope.Provider {
 				holders = append(holders, hostHolder{pop: topology.PopID(index)})
@@ -41,7 +41,7 @@ func (b *logBatch) findPop(state *playback.State, isValid bool, request *cdnlog.
 	if len(holders) == 0 {
 		return topology.NoPop, false, fmt.Errorf("host %q is in no PoP's base_url", request.Host)
 	}
-	// A repeated line must get the same PoP, so its time decides which one had the host.
+	// The line's time decides which PoP had the host.
 	best := holders[0]
 	for _, holder := range holders[1:] {
 		order := b.rankPop(state, isValid, holder.pop) - b.rankPop(state, isValid, best.pop)

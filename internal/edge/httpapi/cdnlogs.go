@@ -3,8 +3,6 @@ package httpapi
 import (
 	"bufio"
 	"cmp"
-	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -34,8 +32,6 @@ const (
 	maxLogBodyBytes = 64 << 20
 	// logReadTimeout replaces the server's timeout, which is for small requests. It allows maxLogBodyBytes at 1 Mbit/s.
 	logReadTimeout = 10 * time.Minute
-	// logStoreTimeout is how long a request waits for the ledgers.
-	logStoreTimeout = 4 * time.Second
 	// logChunkLength is the number of records per entry into the core.
 	logChunkLength = 256
 )
@@ -76,7 +72,9 @@ type logBatch struct {
 	records    []polling.Record
 	lacksBytes []bool
 	// linesByKey counts as spend only once the whole body is read, because the sender repeats a refused one.
-	linesByKey map[linesample.Key][]linesample.Line
+	linesByKey map[linesample.Key]*spendLines
+	// isDefaultFormat means that earlier releases did not read the lines' request identifiers.
+	isDefaultFormat bool
 	// samples is nil, or indexed by provider.
 	samples []latelog.Sample
 	// version is that of the edge's samples after linesByKey was added, or 0 if none of it counts.
@@ -99,7 +97,9 @@ func (s *Server) handleCDNLogs(writer http.ResponseWriter, request *http.Request
 	// Only a test's recorder has no deadlines.
 	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(logReadTimeout))
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(2 * logReadTimeout))
-	err = batch.readBody(writer, request)
+	if err = batch.readBody(writer, request); err == nil {
+		err = batch.storeSpend(request.Context())
+	}
 	addCount(s.metrics.records[polling.RecordAccepted], batch.result.Accepted)
 	addCount(s.metrics.records[polling.RecordStale], batch.result.Stale)
 	addCount(s.metrics.records[polling.RecordIgnored], batch.result.Ignored)
@@ -111,13 +111,13 @@ func (s *Server) handleCDNLogs(writer http.ResponseWriter, request *http.Request
 			fmt.Sprintf("a body may have at most %d bytes, and a line %d", maxLogBodyBytes, cdnlog.MaxLineBytes))
 	case errors.Is(err, errNewerSettings):
 		deferRequest(writer)
+	case errors.Is(err, errSpendNotStored):
+		writer.Header().Set("Retry-After", "1")
+		refuse(writer, http.StatusServiceUnavailable, err.Error())
 	case err != nil:
 		refuse(writer, http.StatusBadRequest, "read the body: "+err.Error())
 	case batch.isUnusable():
 		refuse(writer, http.StatusBadRequest, "no line can be used; "+batch.result.FirstError)
-	case !batch.waitUntilStored(request.Context()):
-		writer.Header().Set("Retry-After", "1")
-		refuse(writer, http.StatusServiceUnavailable, "no majority of the ledgers has stored the spend yet; send the same body again")
 	default:
 		batch.acknowledge(writer, request)
 	}
@@ -146,7 +146,8 @@ func (s *Server) newLogBatch(parameters url.Values, scope pki.Scope) (*logBatch,
 	if !found {
 		return nil, fmt.Errorf("format %.100q is neither built in nor in the deployment's log_formats", formatName)
 	}
-	batch.linesByKey = map[linesample.Key][]linesample.Line{}
+	batch.linesByKey = map[linesample.Key]*spendLines{}
+	batch.isDefaultFormat = format.Name == config.DefaultLogFormatName
 	batch.parser = cdnlog.NewParser(format)
 	return batch, nil
 }
@@ -174,36 +175,7 @@ func (b *logBatch) readLines(body io.Reader) error {
 		return err
 	}
 	b.server.options.Do(b.flushRecords)
-	if err == nil {
-		b.countSpend()
-	}
 	return err
-}
-
-func (b *logBatch) countSpend() {
-	t := b.catalog.topology
-	for key, lines := range b.linesByKey {
-		var version uint64
-		newestAt := b.findNewestTime(t.Windows.StartOf(key.Window), lines)
-		b.server.options.Do(func(now clock.Millis, edge Edge) { version = edge.CountLogLines(now, key, lines, newestAt) })
-		b.version = max(b.version, version)
-		if version == 0 && t.Pops[key.Pop].IsDeclared {
-			b.result.Uncounted += len(lines)
-			at := t.Windows.StartOf(key.Window) + clock.Millis(lines[0].OffsetMs)
-			b.result.FirstError = cmp.Or(b.result.FirstError,
-				fmt.Sprintf("the time %s is in a budget window that has closed or not begun", at.Time().UTC().Format(time.RFC3339)))
-		}
-	}
-}
-
-// findNewestTime ignores a line that is dated in the future, which would hide the later ones.
-func (b *logBatch) findNewestTime(windowStart clock.Millis, lines []linesample.Line) (newestAt clock.Millis) {
-	for _, line := range lines {
-		if at := windowStart + clock.Millis(line.OffsetMs); at <= b.flushedAt+clock.MaxSkew {
-			newestAt = max(newestAt, at)
-		}
-	}
-	return newestAt
 }
 
 // isUnusable reports whether the body has lines, and each is invalid or uncounted. A valid line that this edge does not need,
@@ -211,27 +183,6 @@ func (b *logBatch) findNewestTime(windowStart clock.Millis, lines []linesample.L
 func (b *logBatch) isUnusable() bool {
 	r := &b.result
 	return r.FirstError != "" && b.version == 0 && r.Accepted+r.Stale+r.Ignored <= r.Uncounted
-}
-
-// waitUntilStored reports whether the batch's spend survives the loss of this edge and of a minority of the ledgers.
-func (b *logBatch) waitUntilStored(ctx context.Context) (isStored bool) {
-	if b.version == 0 {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, logStoreTimeout)
-	defer cancel()
-	for {
-		var changed <-chan struct{}
-		b.server.options.Do(func(now clock.Millis, edge Edge) { isStored, changed = edge.AreLogLinesStored(now, b.version) })
-		if isStored {
-			return true
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return false
-		}
-	}
 }
 
 // addLine counts the bytes of a line before it checks the session, because the provider bills them in any case.
@@ -259,16 +210,7 @@ func (b *logBatch) addLine(line []byte) error {
 		return err
 	}
 	t := b.catalog.topology
-	if request.IsAnonymous {
-		// Another request may have the same text, so the line is a repeat only after the same lines.
-		hash = b.prefixHash
-	}
-	if request.ByteCount > 0 {
-		key := linesample.Key{Window: t.Windows.WindowAt(request.At), Pop: path}
-		b.linesByKey[key] = append(b.linesByKey[key], linesample.Line{
-			Hash: hash, ByteCount: request.ByteCount, OffsetMs: uint32(request.At - t.Windows.StartOf(key.Window)),
-		})
-	}
+	b.addSpend(&request, path, hash)
 	if isKnown {
 		b.sampleLine(&state, &t.Pops[path], &request)
 	}
@@ -300,13 +242,6 @@ func countUnless(isInvalid bool) int {
 		return 0
 	}
 	return 1
-}
-
-func combineHashes(first, second uint64) uint64 {
-	var pair [16]byte
-	binary.LittleEndian.PutUint64(pair[:], first)
-	binary.LittleEndian.PutUint64(pair[8:], second)
-	return xxhash.Sum64(pair[:])
 }
 
 func (b *logBatch) convertLine(state *playback.State, request *cdnlog.Request) (m polling.Measurement, badKeyCount int) {

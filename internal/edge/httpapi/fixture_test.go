@@ -115,8 +115,12 @@ func (e *scriptedEdge) CountLogLines(now clock.Millis, key linesample.Key, lines
 	return e.logs.GetVersion()
 }
 
-func (e *scriptedEdge) AreLogLinesStored(clock.Millis, uint64) (bool, <-chan struct{}) {
-	return true, nil
+func (e *scriptedEdge) IsLogTextHashed(_ clock.Millis, window topology.BudgetWindow) (bool, <-chan struct{}) {
+	return e.logs.IsTextHashed(window), nil
+}
+
+func (e *scriptedEdge) CheckLogLinesStored(clock.Millis, uint64, topology.BudgetWindow) <-chan struct{} {
+	return nil
 }
 
 func (e *scriptedEdge) GetClocks() *player.Clocks { return &e.clocks }

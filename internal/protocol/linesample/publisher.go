@@ -1,6 +1,7 @@
 package linesample
 
 import (
+	"cmp"
 	"slices"
 
 	"kiwara.example/steer/internal/config"
@@ -13,31 +14,43 @@ import (
 // resendInterval is the longest time between two messages to a ledger. The receipt of an empty one shows a lost disk.
 const resendInterval = clock.Second
 
+// pollDuration covers the repeats of a lost message.
+const pollDuration = 4 * resendInterval
+
 // Publisher is a Set that sends its changes to each ledger until that has stored them. The zero value is empty.
 type Publisher struct {
 	Set
 	followers map[topology.NodeID]follower
+	// Until pollUntil, the ledgers get messages even if the set is empty.
+	pollUntil clock.Millis
 }
 
 type follower struct {
 	storedVersion, sentVersion uint64
 	sentAt                     clock.Millis
+	// receipt is the last one, or nil.
+	receipt *message.LogReceipt
 }
+
+// PollLedgers makes SendChanges exchange a message with each ledger, even if the set is empty.
+func (p *Publisher) PollLedgers(now clock.Millis) { p.pollUntil = now + pollDuration }
 
 // SendChanges sends the next changes to each ledger that has answered the previous ones, or has not for resendInterval.
 func (p *Publisher) SendChanges(now clock.Millis, env *role.Environment) {
-	t := env.Settings.Topology
-	p.DeleteExpired(now, t.Windows)
-	if len(p.totals) == 0 {
+	if len(p.windows) == 0 && now >= p.pollUntil {
 		return
 	}
-	for _, ledger := range t.ListNodes(config.RoleLedger) {
+	for _, ledger := range env.Settings.Topology.ListNodes(config.RoleLedger) {
 		f := p.followers[ledger]
 		isReady := f.sentVersion <= f.storedVersion && f.storedVersion < p.version
 		if ledger != env.Self && (isReady || now-f.sentAt >= resendInterval) {
 			changes := p.EncodeChanges(f.storedVersion)
 			changes.Incarnation = env.Incarnation
-			p.setFollower(ledger, follower{f.storedVersion, changes.Version, now})
+			if changes.Version == p.version {
+				changes.SentAtMs = int64(now)
+			}
+			f.sentVersion, f.sentAt = changes.Version, now
+			p.setFollower(ledger, f)
 			env.Send(ledger, changes)
 		}
 	}
@@ -50,7 +63,8 @@ func (p *Publisher) RecordReceipt(env *role.Environment, from topology.NodeID, r
 		if receipt.Version < f.storedVersion {
 			f.sentVersion = 0
 		}
-		f.storedVersion = receipt.Version
+		f.storedVersion, f.receipt = receipt.Version, receipt
+		p.markTextHashed(receipt.LastTextHashedWindow)
 		p.setFollower(from, f)
 	}
 }
@@ -64,10 +78,33 @@ func (p *Publisher) setFollower(ledger topology.NodeID, f follower) {
 
 // FindStoredVersion returns the highest version that a majority of the ledgers have on their disks.
 func (p *Publisher) FindStoredVersion(t *topology.Topology) uint64 {
-	var versions []uint64
+	return FindMajorityValue(t, func(ledger topology.NodeID) uint64 { return p.followers[ledger].storedVersion })
+}
+
+// HasMajorityReceipts reports whether a majority of the ledgers have answered. IsTextHashed then covers every confirmed line.
+func (p *Publisher) HasMajorityReceipts(t *topology.Topology) bool {
+	return FindMajorityValue(t, func(ledger topology.NodeID) int {
+		if p.followers[ledger].receipt == nil {
+			return 0
+		}
+		return 1
+	}) > 0
+}
+
+// IsClosed reports whether p or a ledger drops the lines of window.
+func (p *Publisher) IsClosed(t *topology.Topology, window topology.BudgetWindow) bool {
+	return p.isDeleted(window) || slices.ContainsFunc(t.ListNodes(config.RoleLedger), func(ledger topology.NodeID) bool {
+		receipt := p.followers[ledger].receipt
+		return receipt != nil && receipt.FirstOpenWindow != nil && int64(window) < *receipt.FirstOpenWindow
+	})
+}
+
+// FindMajorityValue returns the highest value that a majority of the ledgers have reached.
+func FindMajorityValue[Value cmp.Ordered](t *topology.Topology, getValue func(ledger topology.NodeID) Value) Value {
+	var values []Value
 	for _, ledger := range t.ListNodes(config.RoleLedger) {
-		versions = append(versions, p.followers[ledger].storedVersion)
+		values = append(values, getValue(ledger))
 	}
-	slices.Sort(versions)
-	return versions[(len(versions)-1)/2]
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
 }

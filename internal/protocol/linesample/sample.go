@@ -2,7 +2,7 @@
 // at however many nodes it arrives.
 //
 // It uses priority sampling (Duffield, Lund and Thorup). A line's priority is its size divided by a uniform number, which
-// here is the hash of its text. A sample keeps the lines of the highest priorities, so it depends only on the set of lines
+// here is its hash. A sample keeps the lines of the highest priorities, so it depends only on the set of lines
 // that were added: a repeat changes nothing, and the union of two samples is the sample of the union.
 //
 // A sample of many lines gives only an estimate. But a sender usually repeats a whole request, or delivery, and deliveries
@@ -26,7 +26,7 @@ const (
 	maxWindowCount = 26
 	// maxLead is how far a CDN's clock may be ahead. Its lines wait for their window.
 	maxLead = clock.Minute
-	// retention is how long a closed window's lines are kept, so that a ledger that leads only then still counts them.
+	// retention is how long after a window has closed an edge may still confirm the lines that it took before.
 	retention = clock.Minute
 )
 
@@ -41,16 +41,21 @@ func (k Key) IsOpen(now clock.Millis, windows topology.BudgetWindows) bool {
 	return k.Window <= windows.WindowAt(now+maxLead) && k.Window >= findFirstOpenWindow(now, windows)
 }
 
+// RankArrival returns a positive number that grows with each second of now, at which k must be open.
+func (k Key) RankArrival(now clock.Millis, windows topology.BudgetWindows) uint32 {
+	return 1 + uint32((now+maxLead-windows.StartOf(k.Window))/clock.Second)
+}
+
 func findFirstOpenWindow(now clock.Millis, windows topology.BudgetWindows) topology.BudgetWindow {
 	return max(windows.WindowAt(now+clock.MaxSkew)-maxWindowCount, windows.WindowAt(now-maxDelay))
 }
 
-// FindFirstRetainedWindow returns the oldest window whose lines a ledger counts at now.
+// FindFirstRetainedWindow returns the oldest window whose lines an edge may confirm at now.
 func FindFirstRetainedWindow(now clock.Millis, windows topology.BudgetWindows) topology.BudgetWindow {
 	return findFirstOpenWindow(now-retention, windows)
 }
 
-// Line is the hash of a log line's text, and the bytes that its request was sent.
+// Line is the hash that identifies a log line, and the bytes that its request was sent.
 type Line struct {
 	Hash      uint64
 	ByteCount int64
@@ -60,6 +65,8 @@ type Line struct {
 	OffsetMs uint32
 	// LineCount is set in the entry for a whole delivery.
 	LineCount uint32
+	// ArrivalRank is the result of Key.RankArrival. It is 0 for a line that an earlier release has stored.
+	ArrivalRank uint32
 }
 
 func (l Line) computePriority() float64 {
@@ -68,31 +75,45 @@ func (l Line) computePriority() float64 {
 
 // Sample holds the ExactCount + 1 lines of the highest priorities. The zero value is empty.
 type Sample struct {
-	lines          lineHeap
-	deliveryByHash map[uint64]uint32
+	lines lineHeap
+	// index may also have the lines of other PoPs than pop.
+	index *lineIndex
+	pop   topology.PopID
 	// hasOverlap is set once a line of the sample has arrived in two different deliveries.
 	hasOverlap bool
 }
 
-// AddLine reports whether line has changed the sample.
+// AddLine reports whether line is new to the sample, or has arrived earlier than the sample knew.
 func (s *Sample) AddLine(line Line) bool {
-	isFull := len(s.lines) > ExactCount
-	if isFull && line.computePriority() <= s.lines[0].computePriority() {
+	if s.isFull() && line.computePriority() <= s.lines[0].computePriority() {
 		return false
 	}
-	if delivery, isRepeat := s.deliveryByHash[line.Hash]; isRepeat {
-		isFirstOverlap := delivery != line.Delivery && !s.hasOverlap
-		s.hasOverlap = s.hasOverlap || isFirstOverlap
-		return isFirstOverlap
+	if s.index == nil {
+		s.index = &lineIndex{}
 	}
-	if isFull {
-		delete(s.deliveryByHash, heap.Pop(&s.lines).(Line).Hash)
-	} else if s.deliveryByHash == nil {
-		s.deliveryByHash = map[uint64]uint32{}
+	if first, isRepeat := s.index.findHolder(line.Hash, s.pop); isRepeat {
+		s.hasOverlap = s.hasOverlap || first.delivery != line.Delivery
+		if line.ArrivalRank >= first.arrivalRank {
+			return false
+		}
+	} else {
+		if s.isFull() {
+			s.index.deleteHolder(heap.Pop(&s.lines).(Line).Hash, s.pop)
+		}
+		heap.Push(&s.lines, line)
 	}
-	s.deliveryByHash[line.Hash] = line.Delivery
-	heap.Push(&s.lines, line)
+	s.index.setHolder(line, holder{line.Delivery, line.ArrivalRank, s.pop})
 	return true
+}
+
+func (s *Sample) isFull() bool { return len(s.lines) > ExactCount }
+
+// computeThreshold returns the least bytes for which a line of the sample stands.
+func (s *Sample) computeThreshold() int64 {
+	if !s.isFull() {
+		return 0
+	}
+	return int64(s.lines[0].computePriority())
 }
 
 // ListLines returns the lines in no order. The result is valid until the next AddLine.
@@ -108,10 +129,8 @@ func (s *Sample) EstimateBytes() (byteCount int64) {
 
 // listWeightedLines yields each line with the bytes for which it stands.
 func (s *Sample) listWeightedLines(yield func(Line) bool) {
-	lines := s.lines
-	var threshold int64
-	if len(lines) > ExactCount {
-		threshold = int64(lines[0].computePriority())
+	lines, threshold := s.lines, s.computeThreshold()
+	if s.isFull() {
 		lines = lines[1:]
 	}
 	for _, line := range lines {

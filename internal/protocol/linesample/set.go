@@ -18,23 +18,33 @@ const maxChangeCount = 2 * ExactCount
 
 const pageLength = 1024
 
+// spareWindowCount is the number of windows for which ledgers without a leader have room, at least.
+const spareWindowCount = 3
+
 // Set has the Total of each Key, and numbers its changes, so that another Set can follow it from any version. The zero value
 // is empty.
 type Set struct {
-	totals map[Key]*keyedTotal
+	windows map[topology.BudgetWindow]*windowSamples
 	// changes is in the order of the versions. It has every entry that a total still holds.
 	changes changeList
 	version uint64
 	// compactedCount is the length of changes after the last compaction.
 	compactedCount int
-	// firstWindow is the oldest window that has not expired. It is valid if hasFirstWindow.
-	firstWindow    topology.BudgetWindow
-	hasFirstWindow bool
+	// firstWindow, unless nil, is the oldest window that is kept.
+	firstWindow *int64
+	// lastTextHashedWindow is that of message.LogChanges.
+	lastTextHashedWindow *int64
 }
 
 type keyedTotal struct {
 	Key
 	Total
+	samples *windowSamples
+}
+
+// sumOwnBytes omits the lines that count for another PoP.
+func (t *keyedTotal) sumOwnBytes() int64 {
+	return max(0, t.SumBytes()-t.samples.getRepeats(t.Pop).byteCount)
 }
 
 type change struct {
@@ -83,9 +93,11 @@ func (s *Set) GetVersion() uint64 { return s.version }
 
 // SumBytes returns the bytes of each key.
 func (s *Set) SumBytes() map[Key]int64 {
-	byteCounts := make(map[Key]int64, len(s.totals))
-	for key, total := range s.totals {
-		byteCounts[key] = total.SumBytes()
+	byteCounts := map[Key]int64{}
+	for _, w := range s.windows {
+		for _, total := range w.totals {
+			byteCounts[total.Key] = total.sumOwnBytes()
+		}
 	}
 	return byteCounts
 }
@@ -93,21 +105,22 @@ func (s *Set) SumBytes() map[Key]int64 {
 // CountLines returns the number of the lines whose bytes SumBytes has for key. It is exact if that is. A sample by size has few
 // of the small lines, such as playlists, so the lines per byte come from the deliveries.
 func (s *Set) CountLines(key Key) int64 {
-	total := s.totals[key]
-	if len(total.lines.lines) <= ExactCount {
-		return int64(len(total.lines.lines))
+	total := s.getTotal(key)
+	leastCount := max(0, int64(min(len(total.lines.lines), ExactCount))-total.samples.getRepeats(key.Pop).lineCount)
+	if !total.lines.isFull() {
+		return leastCount
 	}
 	var lineCount, byteCount float64
 	for _, delivery := range total.deliveries.ListLines() {
 		lineCount, byteCount = lineCount+float64(delivery.LineCount), byteCount+float64(delivery.ByteCount)
 	}
-	return max(ExactCount, int64(math.Round(float64(total.SumBytes())*numeric.DivideOrZero(lineCount, byteCount))))
+	return max(leastCount, int64(math.Round(float64(total.sumOwnBytes())*numeric.DivideOrZero(lineCount, byteCount))))
 }
 
 // EstimateShareBefore returns the share of the bytes of key that were requested less than offset after its window's start.
 func (s *Set) EstimateShareBefore(key Key, offset clock.Millis) float64 {
 	var earlierBytes, allBytes float64
-	for line := range s.totals[key].lines.listWeightedLines {
+	for line := range s.getTotal(key).lines.listWeightedLines {
 		allBytes += float64(line.ByteCount)
 		if clock.Millis(line.OffsetMs) < offset {
 			earlierBytes += float64(line.ByteCount)
@@ -119,8 +132,8 @@ func (s *Set) EstimateShareBefore(key Key, offset clock.Millis) float64 {
 // FindNewestTime returns the end of the second of the newest sampled line of pop, or 0.
 func (s *Set) FindNewestTime(pop topology.PopID, windows topology.BudgetWindows) (newestAt clock.Millis) {
 	var newest *keyedTotal
-	for key, total := range s.totals {
-		if key.Pop == pop && (newest == nil || key.Window > newest.Window) {
+	for window, w := range s.windows {
+		if total := w.totals[pop]; total != nil && (newest == nil || window > newest.Window) {
 			newest = total
 		}
 	}
@@ -139,6 +152,7 @@ func (s *Set) AddDelivery(key Key, lines []Line) {
 	for _, line := range lines {
 		delivery.Hash += line.Hash
 		delivery.ByteCount += line.ByteCount
+		delivery.ArrivalRank = line.ArrivalRank
 	}
 	for index, line := range lines {
 		// With the index, a line that is repeated inside the delivery is an overlap too.
@@ -150,23 +164,37 @@ func (s *Set) AddDelivery(key Key, lines []Line) {
 }
 
 func (s *Set) openTotal(key Key) *keyedTotal {
-	if s.totals == nil {
-		s.totals = map[Key]*keyedTotal{}
+	if s.windows == nil {
+		s.windows = map[topology.BudgetWindow]*windowSamples{}
 	}
-	if s.totals[key] == nil {
-		s.totals[key] = &keyedTotal{Key: key}
+	w := s.windows[key.Window]
+	if w == nil {
+		w = &windowSamples{totals: map[topology.PopID]*keyedTotal{}}
+		s.windows[key.Window] = w
 	}
-	return s.totals[key]
+	if w.totals[key.Pop] == nil {
+		total := Total{lines: Sample{index: &w.lines, pop: key.Pop}, deliveries: Sample{index: &w.deliveries, pop: key.Pop}}
+		w.totals[key.Pop] = &keyedTotal{Key: key, Total: total, samples: w}
+	}
+	return w.totals[key.Pop]
 }
+
+func (s *Set) getTotal(key Key) *keyedTotal { return s.windows[key.Window].totals[key.Pop] }
 
 func (s *Set) addEntry(total *keyedTotal, kind entryKind, line Line) {
 	hadOverlap := total.lines.hasOverlap
-	if !total.addEntry(kind, line) {
-		return
+	if kind == overlapEntry {
+		total.lines.hasOverlap = true
+	} else if total.getSample(kind).AddLine(line) {
+		s.recordChange(total, kind, line)
 	}
 	if total.lines.hasOverlap != hadOverlap {
-		kind = overlapEntry
+		s.recordChange(total, overlapEntry, Line{})
 	}
+}
+
+func (s *Set) recordChange(total *keyedTotal, kind entryKind, line Line) {
+	total.byteCount, total.samples.repeats = 0, nil
 	s.version++
 	s.changes.appendChange(change{s.version, total, line, kind})
 	if s.changes.length > 2*s.compactedCount+maxChangeCount {
@@ -175,28 +203,51 @@ func (s *Set) addEntry(total *keyedTotal, kind entryKind, line Line) {
 }
 
 func (s *Set) compact() {
-	s.changes.deleteChanges(func(c *change) bool { return s.isExpired(c.total.Key) || !c.total.holdsEntry(c.kind, c.line) })
+	s.changes.deleteChanges(func(c *change) bool { return s.isDeleted(c.total.Window) || !c.total.holdsEntry(c.kind, c.line) })
 	s.compactedCount = s.changes.length
 }
 
-func (s *Set) isExpired(key Key) bool { return s.hasFirstWindow && key.Window < s.firstWindow }
+func (s *Set) isDeleted(window topology.BudgetWindow) bool {
+	return s.firstWindow != nil && int64(window) < *s.firstWindow
+}
 
-// DeleteExpired deletes the totals that no ledger counts any more.
-func (s *Set) DeleteExpired(now clock.Millis, windows topology.BudgetWindows) {
-	first := FindFirstRetainedWindow(now, windows)
-	if s.hasFirstWindow && first == s.firstWindow {
+// DeleteBefore deletes the totals of the windows before first, and ignores any later changes of those.
+func (s *Set) DeleteBefore(first topology.BudgetWindow) {
+	if s.firstWindow != nil && *s.firstWindow == int64(first) {
 		return
 	}
-	s.firstWindow, s.hasFirstWindow = first, true
-	maps.DeleteFunc(s.totals, func(key Key, _ *keyedTotal) bool { return s.isExpired(key) })
+	s.firstWindow = new(int64(first))
+	maps.DeleteFunc(s.windows, func(window topology.BudgetWindow, _ *windowSamples) bool { return window < first })
 	s.compact()
+}
+
+// IsFull reports whether s has more windows than a ledger needs while its leader closes them.
+func (s *Set) IsFull(now clock.Millis, windows topology.BudgetWindows) bool {
+	return topology.BudgetWindow(len(s.windows)) > windows.WindowAt(now+maxLead)-FindFirstRetainedWindow(now-retention, windows)+spareWindowCount
+}
+
+// NewReceipt confirms the changes of the sender incarnation up to version.
+func (s *Set) NewReceipt(incarnation, version uint64) *message.LogReceipt {
+	return &message.LogReceipt{Incarnation: incarnation, Version: version, FirstOpenWindow: s.firstWindow, LastTextHashedWindow: s.lastTextHashedWindow}
+}
+
+// IsTextHashed reports whether the lines of window must have the hashes of their texts, which earlier releases have stored.
+func (s *Set) IsTextHashed(window topology.BudgetWindow) bool {
+	return s.lastTextHashedWindow != nil && int64(window) <= *s.lastTextHashedWindow
+}
+
+// markTextHashed ignores nil.
+func (s *Set) markTextHashed(window *int64) {
+	if window != nil && !s.IsTextHashed(topology.BudgetWindow(*window)) {
+		s.lastTextHashedWindow = new(*window)
+	}
 }
 
 // EncodeChanges returns the first changes after afterVersion. Their version is below that of s if more follow.
 func (s *Set) EncodeChanges(afterVersion uint64) *message.LogChanges {
 	first := sort.Search(s.changes.length, func(index int) bool { return s.changes.getChange(index).version > afterVersion })
 	end := min(s.changes.length, first+maxChangeCount)
-	encoded := &message.LogChanges{AfterVersion: afterVersion, Version: s.version}
+	encoded := &message.LogChanges{AfterVersion: afterVersion, Version: s.version, LastTextHashedWindow: s.lastTextHashedWindow}
 	if end < s.changes.length {
 		encoded.Version = s.changes.getChange(end - 1).version
 	}
@@ -227,6 +278,7 @@ func appendLine(encoded *message.LogLines, line Line) {
 	encoded.ByteCounts = append(encoded.ByteCounts, line.ByteCount)
 	encoded.Deliveries = append(encoded.Deliveries, line.Delivery)
 	encoded.OffsetsMs = append(encoded.OffsetsMs, line.OffsetMs)
+	encoded.ArrivalRanks = append(encoded.ArrivalRanks, line.ArrivalRank)
 	if line.LineCount > 0 {
 		encoded.LineCounts = append(sliceutil.Extend(encoded.LineCounts, len(encoded.Hashes)-1), line.LineCount)
 	}
@@ -234,10 +286,14 @@ func appendLine(encoded *message.LogLines, line Line) {
 
 // MergeChanges adds the changes of another Set.
 func (s *Set) MergeChanges(received *message.LogChanges) {
+	s.markTextHashed(received.LastTextHashedWindow)
 	for _, sample := range received.Samples {
 		key := Key{Window: topology.BudgetWindow(sample.Window), Pop: topology.PopID(sample.Pop)}
-		if s.isExpired(key) {
+		if s.isDeleted(key.Window) {
 			continue
+		}
+		if len(sample.Lines.GetArrivalRanks()) < len(sample.Lines.GetHashes()) {
+			s.markTextHashed(&sample.Window)
 		}
 		total := s.openTotal(key)
 		if sample.HasOverlap {
@@ -256,6 +312,9 @@ func (s *Set) addEncoded(total *keyedTotal, kind entryKind, encoded *message.Log
 		}
 		if index < len(encoded.LineCounts) {
 			line.LineCount = encoded.LineCounts[index]
+		}
+		if index < len(encoded.ArrivalRanks) {
+			line.ArrivalRank = encoded.ArrivalRanks[index]
 		}
 		s.addEntry(total, kind, line)
 	}

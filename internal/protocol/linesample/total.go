@@ -17,30 +17,16 @@ const (
 	overlapEntry
 )
 
-// addEntry reports whether the entry has changed t.
-func (t *Total) addEntry(kind entryKind, line Line) (isChanged bool) {
-	switch kind {
-	case lineEntry:
-		isChanged = t.lines.AddLine(line)
-	case deliveryEntry:
-		isChanged = t.deliveries.AddLine(line)
-	case overlapEntry:
-		isChanged = !t.lines.hasOverlap
-		t.lines.hasOverlap = true
+func (t *Total) getSample(kind entryKind) *Sample {
+	if kind == deliveryEntry {
+		return &t.deliveries
 	}
-	if isChanged {
-		t.byteCount = 0
-	}
-	return isChanged
+	return &t.lines
 }
 
 // holdsEntry reports whether an entry that has changed t is still a part of it.
 func (t *Total) holdsEntry(kind entryKind, line Line) bool {
-	sample := &t.lines
-	if kind == deliveryEntry {
-		sample = &t.deliveries
-	}
-	return kind == overlapEntry || line.computePriority() >= sample.lines[0].computePriority()
+	return kind == overlapEntry || line.computePriority() >= t.getSample(kind).lines[0].computePriority()
 }
 
 // SumBytes returns the bytes of all distinct lines. That is exact for up to ExactCount lines, or as many deliveries without
@@ -48,7 +34,7 @@ func (t *Total) holdsEntry(kind entryKind, line Line) bool {
 func (t *Total) SumBytes() int64 {
 	switch {
 	case t.byteCount != 0:
-	case len(t.lines.lines) <= ExactCount:
+	case !t.lines.isFull():
 		t.byteCount = t.lines.EstimateBytes()
 	case t.lines.hasOverlap:
 		t.byteCount = min(t.lines.EstimateBytes(), t.deliveries.EstimateBytes())

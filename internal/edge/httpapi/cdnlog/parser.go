@@ -139,7 +139,7 @@ func (p *Parser) ParseLine(line []byte, request *Request) (err error) {
 	}
 	request.LacksBytes = p.hasBytesField && p.values[bytesField] == nil
 	request.At, err = p.times.parseTime(p.values[dateField], p.values[timeField])
-	request.IsAnonymous = len(p.values[requestIDField]) == 0 && request.At%clock.Second == 0 && bytes.IndexByte(p.values[timeField], '.') < 0
+	request.HasCoarseTime = request.At%clock.Second == 0 && bytes.IndexByte(p.values[timeField], '.') < 0
 	return err
 }
 

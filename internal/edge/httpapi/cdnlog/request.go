@@ -15,8 +15,8 @@ const maxByteCount = 1 << 38
 
 // Request is what one log line says. An absent value is empty or 0.
 type Request struct {
-	At               clock.Millis
-	Token, Pop, Host []byte
+	At                   clock.Millis
+	ID, Token, Pop, Host []byte
 	// Path is that of the URL. It may lack the leading slash.
 	Path []byte
 	// CMCD is still percent-encoded.
@@ -26,8 +26,8 @@ type Request struct {
 	ByteCount int64
 	// LacksBytes means that the format has a field for the bytes, and the line does not.
 	LacksBytes bool
-	// IsAnonymous means that the line has no request identifier and a time in whole seconds, so other requests may have its text.
-	IsAnonymous bool
+	// HasCoarseTime means that the time is in whole seconds, so other requests may have the line's text, apart from the ID.
+	HasCoarseTime bool
 	// ServedKbps is the nominal bitrate of the rendition that a gate served.
 	ServedKbps uint32
 }
@@ -38,7 +38,7 @@ func (v *values) convertTo(r *Request) error {
 		host = v[hostField]
 	}
 	*r = Request{
-		Token: v[tokenField], Pop: v[popField], Host: host, Path: path, CMCD: v[cmcdField], ServedKbps: parseCount(v[kbpsField]),
+		ID: v[requestIDField], Token: v[tokenField], Pop: v[popField], Host: host, Path: path, CMCD: v[cmcdField], ServedKbps: parseCount(v[kbpsField]),
 	}
 	byteCounts := v[bytesField : overheadBytesField+1]
 	if bytes.Contains(v[protocolField], []byte("/2")) {
@@ -59,7 +59,7 @@ func (v *values) convertTo(r *Request) error {
 		r.Status = parseCount(v[statusField])
 	}
 	if len(r.Token) == 0 {
-		r.Token = findToken(path)
+		r.Token = findToken(v[urlField], path)
 	}
 	if len(query) == 0 {
 		query = v[queryField]
@@ -76,27 +76,6 @@ func cutAt(text []byte, separator byte) (before, after []byte) {
 		return text[:index], text[index+1:]
 	}
 	return text, nil
-}
-
-// splitTarget splits a URL, which may be inside a request line such as "GET /a?b HTTP/1.1". Only an absolute one has a host.
-func splitTarget(text []byte) (host, path, query []byte) {
-	if _, afterMethod := cutAt(text, ' '); afterMethod != nil {
-		text, _ = cutAt(afterMethod, ' ')
-	}
-	path, query = cutAt(text, '?')
-	if scheme, rest := cutAt(path, '/'); bytes.HasSuffix(scheme, []byte(":")) && bytes.HasPrefix(rest, []byte("/")) {
-		host, path = cutAt(rest[1:], '/')
-	}
-	return host, path, query
-}
-
-// findToken returns TOKEN of a path that contains /s/TOKEN/. Akamai omits the leading slash.
-func findToken(path []byte) []byte {
-	for len(path) > 0 && !bytes.HasPrefix(path, []byte("s/")) {
-		_, path = cutAt(path, '/')
-	}
-	token, _ := cutAt(bytes.TrimPrefix(path, []byte("s/")), '/')
-	return token
 }
 
 func findCMCD(query []byte) []byte {
