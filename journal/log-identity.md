@@ -33,3 +33,4 @@ In those windows, a line that its shipper has changed still counts twice.
 | Without a request identifier, overlapping ranges count twice, and bodies that start alike lose their equal lines | Unchanged. The edge sees the same bytes in both cases, so [no fix exists](log-lines.md#lines-without-an-identifier). `TestLineWithoutAnIdentifierIsARepeatOnlyAfterTheSameLines` shows the rule. |
 | A viewer can forge its row if the CDN escapes nothing and the format does not say so | Unchanged. A correct CDN [writes the same row](bugs/log-literal-quotes.md). |
 | A node with a full disk never writes `settings.pb` and `freeze.pb` again | Confirmed in the simulator, and [fixed](bugs/damaged-samples-backed-up.md). |
+| A sender that repeats a 503 before its next body loses its telemetry while the ledgers are down | Confirmed for `steer pop-reporter`, and [fixed](bugs/reporter-waits-for-ledgers.md). The manual now tells other senders. |

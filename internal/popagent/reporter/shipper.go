@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"kiwara.example/steer/internal/protocol/telemetry"
@@ -20,6 +21,8 @@ const (
 	maxQueuedBatchCount = 64
 	shipTimeout         = 2 * time.Second
 	shipRetryInterval   = 500 * time.Millisecond
+	// maxShipWait is how long a request delays the next batch. It is below logInterval, so that the queue drains.
+	maxShipWait = logInterval * 4 / 5
 )
 
 // shipper delivers log lines to one edge. It gives up on those that have become too old for steering; the meter has
@@ -29,7 +32,7 @@ type shipper struct {
 	url       string
 	logger    *slog.Logger
 	queue     chan logBatch
-	isFailing bool
+	isFailing atomic.Bool
 }
 
 type logBatch struct {
@@ -60,15 +63,25 @@ func (s *shipper) run(ctx context.Context) {
 	}
 }
 
+// deliver leaves a slow request to finish by itself, and does not repeat it. An edge answers for a declared PoP only once the
+// ledgers have stored the lines, and while those are down the newer lines would become too old.
 func (s *shipper) deliver(ctx context.Context, batch logBatch) {
 	for time.Since(batch.queuedAt) < telemetry.MaxWindow.Duration() {
-		err := s.post(ctx, batch.lines)
-		if err != nil && !s.isFailing && ctx.Err() == nil {
-			s.logger.Warn("shipping log lines failed", "error", err)
-		}
-		s.isFailing = err != nil
-		// The edge would refuse the same lines again, while newer ones wait.
-		if status, _ := errors.AsType[*httpclient.StatusError](err); err == nil || status != nil && status.StatusCode == http.StatusBadRequest {
+		result := make(chan error, 1)
+		go func() {
+			err := s.post(ctx, batch.lines)
+			if wasFailing := s.isFailing.Swap(err != nil); err != nil && !wasFailing && ctx.Err() == nil {
+				s.logger.Warn("shipping log lines failed", "error", err)
+			}
+			result <- err
+		}()
+		select {
+		case err := <-result:
+			// The edge would refuse the same lines again, while newer ones wait.
+			if status, _ := errors.AsType[*httpclient.StatusError](err); err == nil || status != nil && status.StatusCode == http.StatusBadRequest {
+				return
+			}
+		case <-time.After(maxShipWait):
 			return
 		}
 		select {
