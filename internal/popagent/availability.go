@@ -73,7 +73,13 @@ func (a *Agent) shouldLeaveToHeir(now clock.Millis, report telemetry.PopReport) 
 	if report.UseStandby == a.isStandby(report.Pop) {
 		return lostAt != 0 && now-lostAt <= failoverTimeout
 	}
-	return lostAt != 0 && report.UseStandby
+	return lostAt != 0 && report.UseStandby && !other.isDown(now)
+}
+
+// isDown reports whether neither this agent nor its edges hear from p. An agent that lacks the witness too may itself be cut off.
+func (p *peer) isDown(now clock.Millis) bool {
+	heardAt := max(clock.Millis(p.incoming.mirror.GetSentAtMs()), p.newest.AnsweredAt, p.outgoing.lostAt)
+	return now-heardAt > topology.AgentTimeout && p.outgoing.witness.isReachable(now)
 }
 
 func (a *Agent) sendHeartbeats(now clock.Millis) {

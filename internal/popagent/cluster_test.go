@@ -63,6 +63,8 @@ type agentCluster struct {
 	reportedAt clock.Millis
 	queues     [2][]telemetry.PopReport
 	backlogs   [2]telemetry.AgentBacklog
+	// keepsStandby makes the reporter clear UseStandby only once the primary has accepted a report that has it.
+	keepsStandby, usesStandby bool
 	// limits are the adverts that the PoP has to honor, and arrivals is keyed by time.
 	limits   []advertSpan
 	arrivals map[clock.Millis]int64
@@ -164,7 +166,8 @@ func (c *agentCluster) run(duration clock.Millis) {
 
 func (c *agentCluster) sendReports() {
 	if c.kind != declaredAdverts && c.now%clock.Second == 0 {
-		report := telemetry.PopReport{At: c.now, PreviousAt: c.reportedAt, Headroom: c.headroom, UseStandby: telemetry.ShouldUseStandby(c.now, c.backlogs[0], c.backlogs[1])}
+		c.usesStandby = c.usesStandby && c.keepsStandby || telemetry.ShouldUseStandby(c.now, c.backlogs[0], c.backlogs[1])
+		report := telemetry.PopReport{At: c.now, PreviousAt: c.reportedAt, Headroom: c.headroom, UseStandby: c.usesStandby}
 		c.reportedAt = c.now
 		if c.kind == offeredAdverts {
 			report.ValidFor = testLifetime
@@ -199,6 +202,7 @@ func (c *agentCluster) postReports(p *agentProcess) {
 	if !isUnavailable {
 		c.queues[p.index] = nil
 		c.backlogs[p.index].RecordAnswer()
+		c.usesStandby = c.usesStandby && p.index != primaryIndex
 	}
 }
 

@@ -142,6 +142,30 @@ func TestNewPrimaryWaitsForTheStandbysBridge(t *testing.T) {
 	}
 }
 
+func TestPrimaryTakesItsPopBackOnlyFromADeadHeir(t *testing.T) {
+	for _, kind := range []advertKind{periodicAdverts, offeredAdverts} {
+		for _, isHeirDead := range []bool{true, false} {
+			c := newAgentCluster(kind, 1)
+			c.keepsStandby, c.demand = true, c.headroom
+			c.run(40 * clock.Second)
+			c.current[primaryIndex].isPaused = true
+			c.run(12 * clock.Second)
+			c.current[primaryIndex].isPaused = false
+			c.run(3 * clock.Second)
+			if c.current[standbyIndex].isDead = isHeirDead; !isHeirDead {
+				c.isolate(primaryIndex, true, true)
+			}
+			// The last window follows the verdict on the heir, the PoP's return and a takeover.
+			c.run(45 * clock.Second)
+			name := fmt.Sprintf("%s, isHeirDead = %t", kind, isHeirDead)
+			c.requireHeadroomKept(t, name)
+			if count := c.countArrivals(c.now-admissionWindow, admissionWindow); count < c.headroom/2 || c.usesStandby == isHeirDead {
+				t.Errorf("%s: %d arrivals in the last window of a headroom of %d, with UseStandby = %t", name, count, c.headroom, c.usesStandby)
+			}
+		}
+	}
+}
+
 func TestHeirKeepsToACutThatWasAcknowledgedAfterTheLastMirror(t *testing.T) {
 	for _, isCutLost := range []bool{false, true} {
 		c := newAgentCluster(offeredAdverts, 1)
