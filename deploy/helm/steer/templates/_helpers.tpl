@@ -69,7 +69,8 @@ volumes:
         {{- $paths = append $paths "tokens/node-api" }}
         {{- end }}
         {{- range $paths }}
-        - {key: {{ . | replace "/" "." | replace "%" "_" | quote }}, path: {{ quote . }}}
+        {{- $key := . | replace "/" "." | replace "%" "_" }}
+        - {key: {{ ternary $key (sha256sum .) (regexMatch "^[-._a-zA-Z0-9]+$" $key) | quote }}, path: {{ quote . }}}
         {{- end }}
 {{- end }}
 

@@ -4,6 +4,11 @@
 {{- if hasKey .Values.deployment "nodes" }}
 {{- fail "deployment.nodes is invalid, because the chart generates the nodes" }}
 {{- end }}
+{{- range $name, $section := .Values.deployment }}
+{{- with regexFind `("\w+":\{[^{}]*)?"(true|false)":|"name":(true|false)|[\[,](true|false)[,\]]` (toJson $section) }}
+{{- fail (printf "deployment.%s has a boolean for a name, at %s; Helm reads NO, on, y and the like as booleans, so quote them" $name .) }}
+{{- end }}
+{{- end }}
 {{- $nodes := list }}
 {{- range $role, $values := include "steer.statefulRoles" . | fromYaml }}
 {{- $service := include "steer.name" (dict "root" $ "name" $role) }}
