@@ -10,6 +10,9 @@ import (
 	"github.com/pires/go-proxyproto"
 )
 
+// nginx writes an IPv4 destination into a TCP6 header if a balancer in front of it has named an IPv6 client.
+func init() { proxyproto.V1AcceptIPv4InTCP6 = true }
+
 // readProxyHeader consumes a PROXY protocol header of version 1 or 2, if the connection starts with one, and takes its
 // source as the socket's address. A balancer's own health check names no source.
 func (s *socket) readProxyHeader() error {

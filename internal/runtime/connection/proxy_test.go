@@ -48,6 +48,7 @@ func TestProxyHeaderNamesTheClient(t *testing.T) {
 	require.NoError(t, err)
 	expectedByHeader := map[string]string{
 		proxyLine: "203.0.113.9:50123", string(binaryHeader): client.String(), string(localHeader): "", "PROXY UNKNOWN\r\n": "", "": "",
+		"PROXY TCP6 2001:db8::9 192.0.2.10 50123 443\r\n": client.String(),
 	}
 	for _, configuration := range []*tls.Config{nil, {Certificates: source.TLS.Certificates}} {
 		_, address := startServer(t, configuration, time.Minute, trustProxies(true))
