@@ -35,7 +35,7 @@ func (c *checkProviderCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	backend, err := pki.NewHTTPClient(c.Secrets, pki.Backend)
+	backend, err := pki.NewPublicHTTPClient(c.Secrets, pki.Backend)
 	if err != nil {
 		return err
 	}

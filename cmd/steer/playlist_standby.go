@@ -27,7 +27,7 @@ func (c *playlistStandbyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client, err := pki.NewHTTPClient(c.Secrets, pki.ReadOnly)
+	client, err := pki.NewPublicHTTPClient(c.Secrets, pki.ReadOnly)
 	if err != nil {
 		return err
 	}

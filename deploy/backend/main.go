@@ -154,7 +154,7 @@ func main() {
 	b := &backend{}
 	kong.Parse(&b.options)
 	var err error
-	if b.client, err = pki.NewHTTPClient(b.Secrets, pki.Backend); err != nil {
+	if b.client, err = pki.NewPublicHTTPClient(b.Secrets, pki.Backend); err != nil {
 		log.Fatal(err)
 	}
 	b.client.Timeout = edgeTimeout

@@ -29,9 +29,10 @@ const (
 	// DecisionsPath is where an edge gives the standby the group decisions after the sequences in the parameter "after".
 	DecisionsPath = "/v1/group-decisions"
 	// pollInterval is the time by which the standby may list a segment later than an edge.
-	pollInterval  = 200 * time.Millisecond
-	pollTimeout   = 5 * time.Second
-	storeInterval = time.Second
+	pollInterval    = 200 * time.Millisecond
+	pollTimeout     = 5 * time.Second
+	storeInterval   = time.Second
+	warningInterval = 30 * time.Second
 )
 
 // NewDecisionsHandler returns an edge's handler of DecisionsPath. listUpdates takes a sequence for each shard, or fewer.
@@ -110,20 +111,21 @@ func (s *Standby) Run(ctx context.Context, client *http.Client, edgeURLs []strin
 	tasks.Wait()
 }
 
-// repeatTask also runs task once when ctx ends. It logs when task starts and stops failing.
+// repeatTask also runs task once when ctx ends. It logs a failure once in each warningInterval, since its cause can change.
 func (s *Standby) repeatTask(ctx context.Context, interval time.Duration, name string, task func() error) {
-	for wasFailing := false; ctx.Err() == nil; {
+	for warnedAt := (time.Time{}); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-time.After(interval):
 		}
 		err := task()
-		if err != nil && !wasFailing && ctx.Err() == nil {
+		if err != nil && time.Since(warnedAt) >= warningInterval && ctx.Err() == nil {
+			warnedAt = time.Now()
 			s.logger.Warn("task failed", "task", name, "error", err)
-		} else if err == nil && wasFailing {
+		} else if err == nil && !warnedAt.IsZero() {
+			warnedAt = time.Time{}
 			s.logger.Info("task works again", "task", name)
 		}
-		wasFailing = err != nil
 	}
 }
 

@@ -3,6 +3,7 @@ package pki
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"net/http"
 	"sync"
@@ -44,7 +45,20 @@ func NewHTTPClient(directory string, credential Credential) (*http.Client, error
 
 // NewNamedHTTPClient is NewHTTPClient for servers whose certificates have serverName, unless that is "", in place of the URL's host.
 func NewNamedHTTPClient(directory string, credential Credential, serverName string) (*http.Client, error) {
-	transport := &bearerTransport{directory: directory, credential: credential, serverName: serverName}
+	return newClient(&bearerTransport{directory: directory, credential: credential, serverName: serverName, otherRoots: x509.NewCertPool()})
+}
+
+// NewPublicHTTPClient is NewHTTPClient for the address at which players reach the edges. That may have a public certificate, so the
+// client also trusts the system's authorities.
+func NewPublicHTTPClient(directory string, credential Credential) (*http.Client, error) {
+	systemRoots, err := x509.SystemCertPool()
+	if err != nil {
+		return nil, err
+	}
+	return newClient(&bearerTransport{directory: directory, credential: credential, otherRoots: systemRoots})
+}
+
+func newClient(transport *bearerTransport) (*http.Client, error) {
 	if err := transport.reload(); err != nil {
 		return nil, err
 	}
@@ -67,6 +81,8 @@ type bearerTransport struct {
 	directory  string
 	credential Credential
 	serverName string
+	// otherRoots are trusted beside the deployment's authorities.
+	otherRoots *x509.CertPool
 
 	mutex    sync.Mutex
 	loadedAt time.Time
@@ -75,7 +91,7 @@ type bearerTransport struct {
 }
 
 func (t *bearerTransport) reload() error {
-	trusted, trustedErr := loadTrusted(t.directory)
+	trusted, trustedErr := appendTrusted(t.otherRoots.Clone(), t.directory)
 	token, tokenErr := ReadToken(t.directory, t.credential)
 	if err := cmp.Or(trustedErr, tokenErr); err != nil {
 		return err

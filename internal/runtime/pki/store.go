@@ -177,12 +177,15 @@ func (s *secrets) refuseRequest(writer http.ResponseWriter, digest value, expect
 }
 
 func loadTrusted(directory string) (*x509.CertPool, error) {
+	return appendTrusted(x509.NewCertPool(), directory)
+}
+
+func appendTrusted(pool *x509.CertPool, directory string) (*x509.CertPool, error) {
 	path := filepath.Join(directory, trustedFile)
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w; expected the secrets directory that steer init creates", err)
 	}
-	pool := x509.NewCertPool()
 	if !pool.AppendCertsFromPEM(data) {
 		return nil, fmt.Errorf("%s holds no certificate", path)
 	}
