@@ -67,6 +67,9 @@ func TestCachesFollowALiveOrigin(t *testing.T) {
 		expectRange("5-9", "56789")
 		expectRange("10-14", "abcde")
 		expectRange("12-", "cde")
+		if status, _ := c.get("/" + strings.Repeat("x", 8200) + prefix + "/sport/all.ts"); status != http.StatusRequestURITooLong {
+			t.Errorf("cache %d: a path that the log would cut got status %d, expected 414", index, status)
+		}
 		launchertest.WaitUntil(t, "the playlist has changed", func() bool {
 			_, body := c.get(prefix + "/sport/1.m3u8")
 			return body == content[:15]
