@@ -70,6 +70,24 @@ func TestChannelsShareANamedKeyButNoNumberedFiles(t *testing.T) {
 	})
 }
 
+func TestChannelReadsOnlyTheNumberedKeysThatItsPlaylistsList(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		streams := []Stream{newStream("paid", "/live/700", "/keys/*-*.key"), newStream("default", "/live/300", "/keys/*-*.key")}
+		for index := range streams {
+			path := fmt.Sprintf("/live/%d.m3u8", index)
+			streams[index].Ladders[0][0].Playlist = path
+			f.files[path] = fmt.Sprintf("#EXTM3U\n#EXT-X-KEY:METHOD=AES-128,URI=\"../keys/%d-5.key\"\n", index)
+		}
+		var err error
+		f.gate.Routes, err = parseStreams(streams...)
+		require.NoError(t, err)
+		f.expectEqual("the other channel's key as a first request", f.get("/keys/0-5.key").MediaURI, "")
+		f.get("/live/300/1.m4s")
+		f.expectEqual("the own key", f.get("/keys/1-5.key").MediaURI, "/keys/1-5.key")
+		f.expectEqual("the other channel's key", f.get("/keys/0-5.key").MediaURI, "")
+	})
+}
+
 // costlierPop is a platform whose edge has paid for the gate's PoP only from paidAt.
 type costlierPop struct {
 	*fixture

@@ -172,7 +172,7 @@ func (r *Routes) addStream(stream *Stream) error {
 			err = errors.Join(err, r.addPattern(path, route{kind: kindManifest, stream: stream}))
 		}
 	}
-	if len(stream.Ladders[0]) > 0 && stream.Ladders[0][0].Playlist != "" {
+	if stream.hasPlaylists() {
 		r.listed = append(r.listed, newListedFiles(stream))
 	}
 	for _, ladder := range stream.Ladders {
@@ -274,7 +274,8 @@ func canMatchOneNumber(first, second string) bool {
 }
 
 // findRoute returns the route of path and the values of its wildcards, or nil. A file belongs to the first pattern that
-// matches. Only if channels share it, as a key or under equal patterns, is a route of channel preferred.
+// matches. Only if channels share it, as a key or under equal patterns, is a route of channel preferred. A numbered key that
+// another channel's pattern matches too has no route here: only the playlists say whose it is.
 func (r *Routes) findRoute(path, channel string) (found *route, numbers []string) {
 	candidates := r.byShape[getShape(path)]
 	for index := range candidates {
@@ -289,28 +290,40 @@ func (r *Routes) findRoute(path, channel string) (found *route, numbers []string
 			}
 		}
 	}
+	if found != nil && found.isKey && found.isNumbered() && found.stream.hasPlaylists() && slices.ContainsFunc(candidates, func(other route) bool {
+		return other.isKey && other.stream.Channel != found.stream.Channel && other.pattern.MatchString(path)
+	}) {
+		return nil, nil
+	}
 	return found, numbers
 }
+
+func (s *Stream) hasPlaylists() bool { return len(s.Ladders[0]) > 0 && s.Ladders[0][0].Playlist != "" }
 
 // Playlist is a manifest or a media playlist of a stream map.
 type Playlist struct {
 	*Stream
 	// Ladder ends with the playlist's own rendition, or is empty unless that is video.
 	Ladder []Track
+	// Numbers are the values of the wildcards in its path.
+	Numbers []string
 }
 
 // FindPlaylist returns the manifest or media playlist at path.
 func (r *Routes) FindPlaylist(path string) (playlist Playlist, found bool) {
-	matched, _ := r.findRoute(path, "")
+	matched, numbers := r.findRoute(path, "")
 	if matched == nil || !matched.isManifest() {
 		return Playlist{}, false
 	}
-	return Playlist{Stream: matched.stream, Ladder: matched.ladder[:min(matched.rung+1, len(matched.ladder))]}, true
+	return Playlist{Stream: matched.stream, Ladder: matched.ladder[:min(matched.rung+1, len(matched.ladder))], Numbers: numbers}, true
 }
+
+// FindRung returns the index in p.Ladder of the highest rendition that ceilingKbps permits, or else 0.
+func (p Playlist) FindRung(ceilingKbps int64) int { return findRung(p.Ladder, ceilingKbps) }
 
 // BuildSources returns the renditions below p, which read reads.
 func (p Playlist) BuildSources(read func(path string) (playlist *hls.MediaPlaylist, isOutdated bool)) hls.Sources {
-	sources := hls.Sources{Read: read, FindRung: func(ceilingKbps int64) int { return findRung(p.Ladder, ceilingKbps) }}
+	sources := hls.Sources{Read: read, FindRung: p.FindRung}
 	for _, track := range p.Ladder[:len(p.Ladder)-1] {
 		sources.Paths = append(sources.Paths, track.Playlist)
 	}

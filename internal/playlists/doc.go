@@ -7,11 +7,18 @@
 //	the standby   Server, with the decisions that an edge last gave it  standby.go
 //	the packager  its own playlists, under no ceiling                   also after a 404 of the others
 //
+// # Reading
+//
+// A download outlives the request that starts it, and a file in use is read each second. A request waits at most 0.7 s in
+// all, and otherwise uses the last good version of the last 4 s (files.go). So a slow or briefly failing packager makes no
+// CDN pass on to the packager's own playlist. Every cache is keyed by the deployment, the stream maps and the listed segments.
+//
 // # Ceilings
 //
 //   - An HLS segment of over 1.15 times the requested rendition's mean size is listed from a lower rendition. Each edge
 //     reads the sizes once, by HEAD requests to the packager, and answers 503 until it has a playlist's. A size that
-//     three requests cannot read lowers nothing, so that URL can differ between edges.
+//     three requests cannot read lowers nothing, so that URL can differ between edges. The standby does not wait for the
+//     sizes of old segments.
 //
 // A decision applies to the HLS segments that are published from 0.5 s after it, and at once to a whole MPD. So every
 // edge lists the same URLs, for a DVR window of up to 4 hours or 4,096 decisions.

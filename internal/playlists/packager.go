@@ -3,33 +3,38 @@ package playlists
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/gate"
-	"kiwara.example/steer/internal/gate/manifest"
+	"kiwara.example/steer/internal/gate/hls"
 )
 
 const (
 	// playlistLifetime and streamMapLifetime are the times for which one read serves all requests.
 	playlistLifetime  = 100 * time.Millisecond
 	streamMapLifetime = 2 * time.Second
-	// readTimeout is below the time for which a CDN waits for an edge.
-	readTimeout = 800 * time.Millisecond
-	// idleTimeout is the time without a request after which a file or a listing is dropped.
+	// idleTimeout is the time without a request after which a file, an index or a listing is dropped.
 	idleTimeout = time.Minute
 )
 
-// errNotShared marks a playlist that the CDN must take from the packager.
-var errNotShared = errors.New("no shared playlist")
+var (
+	// errNotShared marks a playlist that the CDN must take from the packager.
+	errNotShared = errors.New("no shared playlist")
+	errMissing   = fmt.Errorf("%w: the packager lacks the file", errNotShared)
+	// errNotInStreamMap is no fault: an interstitial's playlist, for example, is in no map.
+	errNotInStreamMap = fmt.Errorf("%w: the path is in no stream map", errNotShared)
+	// errReading means that a playlist could list other URLs than another server's, or than this one's next.
+	errReading = errors.New("the packager has not answered yet; try again")
+)
 
-// cache holds values until they are idle. It is safe for concurrent use.
+// cache holds values until they are idle. Its keys must come from the deployment and the stream maps, and not from a request. It is safe for concurrent use.
 type cache[K comparable, V any] struct {
 	mutex   sync.Mutex
 	entries map[K]*cacheEntry[V]
@@ -65,11 +70,12 @@ func (c *cache[K, V]) open(key K) *V {
 // packager reads the media root over HTTP. Its requests do not grow with the groups.
 type packager struct {
 	client http.Client
-	// files is keyed by URL.
-	files cache[string, remoteFile]
-	// sizes is keyed by URL, and sizeRequests is the semaphore of its requests.
-	sizes        cache[string, segmentSize]
-	sizeRequests chan struct{}
+	// files is keyed by URL, and segments by path.
+	files    cache[string, remoteFile]
+	segments cache[string, segmentIndex]
+	// sizeRequests is the semaphore of the requests for segments' sizes.
+	sizeRequests    chan struct{}
+	queuedSizeCount atomic.Int64
 
 	routesMutex sync.Mutex
 	// routes is the index of streamMaps.
@@ -77,59 +83,46 @@ type packager struct {
 	streamMaps []string
 }
 
-type remoteFile struct {
-	sync.Mutex
-	// text is from the last successful read, and err from the last read, which ended at readAt.
-	text   string
-	err    error
-	readAt time.Time
-}
-
-// readFile returns the file at path, as it was at most lifetime ago. With an error, it returns the last readable version, or "".
-func (p *packager) readFile(origin, path string, lifetime time.Duration) (string, error) {
-	fileURL := buildFileURL(origin, path)
-	file := p.files.open(fileURL)
-	file.Lock()
-	defer file.Unlock()
-	if time.Since(file.readAt) > lifetime {
-		var text string
-		if text, file.err = p.download(fileURL); file.err == nil {
-			file.text = text
-		}
-		file.readAt = time.Now()
-	}
-	return file.text, file.err
-}
-
 func buildFileURL(origin, path string) string {
 	return strings.TrimSuffix(origin, "/") + (&url.URL{Path: path}).EscapedPath()
 }
 
-func (p *packager) download(fileURL string) (string, error) {
-	response, err := p.client.Get(fileURL)
-	if err != nil {
-		return "", err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return "", fmt.Errorf("%w: GET %s: %s", errNotShared, fileURL, response.Status)
-	}
-	content, err := io.ReadAll(io.LimitReader(response.Body, manifest.MaxBytes+1))
-	if len(content) > manifest.MaxBytes {
-		return "", fmt.Errorf("%w: %s is larger than %d bytes", errNotShared, fileURL, manifest.MaxBytes)
-	}
-	return string(content), err
+func (p *packager) buildPlaylistSource(origin, path string) fileSource {
+	return fileSource{client: &p.client, url: buildFileURL(origin, path), lifetime: playlistLifetime, refreshDuration: refreshDuration, validate: validatePlaylist}
 }
 
-// findPlaylist returns the entry of path in the stream maps. An unreadable map keeps its last content, and affects no other.
-func (p *packager) findPlaylist(shared config.SharedPlaylists, path string) (gate.Playlist, error) {
-	texts, problems := make([]string, len(shared.StreamMaps)), make([]error, len(shared.StreamMaps))
-	var reads sync.WaitGroup
-	for index, mapPath := range shared.StreamMaps {
-		reads.Go(func() { texts[index], problems[index] = p.readFile(shared.Origin, "/"+mapPath, streamMapLifetime) })
+// validatePlaylist refuses an error page, and a file that the packager has emptied in order to write it.
+func validatePlaylist(text string) error {
+	if !hls.IsPlaylist(text) && !strings.Contains(text, "MPD") {
+		return errors.New("the body is neither an HLS playlist nor an MPD")
 	}
-	reads.Wait()
-	routes, err := p.indexStreamMaps(slices.DeleteFunc(texts, func(text string) bool { return text == "" }))
+	return nil
+}
+
+// findPlaylist returns the entry of path in the stream maps. It waits for them, until deadline, only if their last contents lack path.
+func (p *packager) findPlaylist(shared config.SharedPlaylists, path string, deadline time.Time) (gate.Playlist, error) {
+	if playlist, err := p.searchStreamMaps(shared, path, time.Time{}); err == nil {
+		return playlist, nil
+	}
+	return p.searchStreamMaps(shared, path, deadline)
+}
+
+// searchStreamMaps is findPlaylist with one look at the maps. An unreadable map keeps its last content, and affects no other.
+func (p *packager) searchStreamMaps(shared config.SharedPlaylists, path string, deadline time.Time) (gate.Playlist, error) {
+	var texts []string
+	var problems []error
+	for _, mapPath := range shared.StreamMaps {
+		source := fileSource{client: &p.client, url: buildFileURL(shared.Origin, "/"+mapPath), lifetime: streamMapLifetime}
+		version := p.files.open(source.url).read(source, deadline, deadline)
+		if version.readAt.IsZero() {
+			version.err = errReading
+		}
+		if version.text != "" {
+			texts = append(texts, version.text)
+		}
+		problems = append(problems, version.err)
+	}
+	routes, err := p.indexStreamMaps(texts)
 	if routes != nil {
 		if playlist, found := routes.FindPlaylist(path); found {
 			return playlist, nil
@@ -140,9 +133,6 @@ func (p *packager) findPlaylist(shared config.SharedPlaylists, path string) (gat
 	}
 	return gate.Playlist{}, errNotInStreamMap
 }
-
-// errNotInStreamMap is no fault: an interstitial's playlist, for example, is in no map.
-var errNotInStreamMap = fmt.Errorf("%w: the path is in no stream map", errNotShared)
 
 // indexStreamMaps returns the previous routes, or nil, with an error.
 func (p *packager) indexStreamMaps(texts []string) (*gate.Routes, error) {

@@ -2,10 +2,13 @@ package playlists
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/gate"
@@ -15,8 +18,20 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// maxDateLead is the time by which a segment's publication may seem to be in the future.
-const maxDateLead = 3 * clock.Second
+const (
+	// maxDateLead is the time by which a segment's publication may seem to be in the future. A new segment that seems older than
+	// maxDateLag is reported, since each ceiling applies that much later.
+	maxDateLead = 3 * clock.Second
+	maxDateLag  = clock.Minute
+	// renderTimeout is the time for which a request waits for the packager in all, which is below the time for which a CDN waits for an edge.
+	// It waits only recentTimeout for a file of which it has a recent version.
+	renderTimeout = 700 * time.Millisecond
+	recentTimeout = 400 * time.Millisecond
+	// maxDelayedSegmentCount is the number of new segments that a playlist may omit while it waits for the packager.
+	maxDelayedSegmentCount = 2
+	// failureTimeout is the time for which a lower rendition that has not been read yet may fail before another replaces it.
+	failureTimeout = 2 * time.Second
+)
 
 // blockingReload is the attribute by which a packager offers to delay a response until its next segment. A shared playlist does not.
 var blockingReload = regexp.MustCompile(`(?m)(^#EXT-X-SERVER-CONTROL:.*)CAN-BLOCK-RELOAD=YES`)
@@ -38,21 +53,24 @@ type lockedListing struct {
 type rendering struct {
 	*Server
 	playlistKey
-	topology *topology.Topology
-	schedule group.Schedule
-	playlist gate.Playlist
-	channel  topology.ChannelID
+	topology    *topology.Topology
+	schedule    group.Schedule
+	playlist    gate.Playlist
+	channel     topology.ChannelID
+	startedAt   time.Time
+	lowerByPath map[string]lowerPlaylist
 }
 
 func (r *rendering) renderPlaylist() (text string, err error) {
-	if r.playlist, err = r.packager.findPlaylist(r.topology.Deployment.SharedPlaylists, r.path); err != nil {
+	if r.playlist, err = r.packager.findPlaylist(r.topology.Deployment.SharedPlaylists, r.path, r.getDeadline()); err != nil {
 		return "", err
 	}
 	var found bool
 	if r.channel, found = r.topology.FindChannel(r.playlist.Channel); !found {
 		return "", fmt.Errorf("%w: the stream map's channel %q is not in the deployment", errNotShared, r.playlist.Channel)
 	}
-	if text, err = r.readPlaylist(r.path); err != nil {
+	r.prefetchPlaylist(r.findCeilingKbps(r.schedule.Now))
+	if text, err = r.readRequestedPlaylist(); err != nil {
 		return "", err
 	}
 	switch {
@@ -63,19 +81,76 @@ func (r *rendering) renderPlaylist() (text string, err error) {
 	case len(r.playlist.Ladder) > 0:
 		text, err = r.limitMediaPlaylist(text)
 	}
-	if err != nil {
+	if errors.Is(err, errReading) {
+		return "", err
+	} else if err != nil {
 		return "", fmt.Errorf("%w: %w", errNotShared, err)
 	}
 	return hls.AddHoldBack(blockingReload.ReplaceAllString(text, "${1}CAN-BLOCK-RELOAD=NO"), r.playlist.HoldBackSeconds), nil
 }
 
-// readPlaylist is packager.readFile for a playlist or manifest of the requested stream. It normalizes a media playlist.
-func (r *rendering) readPlaylist(path string) (string, error) {
-	text, err := r.packager.readFile(r.topology.Deployment.SharedPlaylists.Origin, path, playlistLifetime)
-	if strings.Contains(text, hls.TargetDurationTag) {
-		text = r.playlist.NormalizePlaylist(path, text)
+func (r *rendering) getDeadline() time.Time { return r.startedAt.Add(renderTimeout) }
+
+func (r *rendering) buildSource(path string) fileSource {
+	return r.packager.buildPlaylistSource(r.topology.Deployment.SharedPlaylists.Origin, path)
+}
+
+// readFile normalizes a media playlist.
+func (r *rendering) readFile(path string, file *remoteFile, source fileSource) fileVersion {
+	version := file.read(source, r.startedAt.Add(recentTimeout), r.getDeadline())
+	if strings.Contains(version.text, hls.TargetDurationTag) {
+		version.text = r.playlist.NormalizePlaylist(path, version.text)
 	}
-	return text, err
+	return version
+}
+
+// readRequestedPlaylist returns the last good version while that is recent.
+func (r *rendering) readRequestedPlaylist() (string, error) {
+	source, file := r.buildSource(r.path), &remoteFile{}
+	// A viewer can put any number into the path of a numbered manifest. One of an earlier ladder may exist, but nothing is kept for it.
+	isExpected := r.hasExpectedNumbers()
+	if isExpected {
+		file = r.packager.files.open(source.url)
+	} else {
+		source.refreshDuration = 0
+	}
+	switch version := r.readFile(r.path, file, source); {
+	case version.isRecent():
+		return version.text, nil
+	case !isExpected && (version.err == nil || errors.Is(version.err, errMissing)):
+		return "", errNotInStreamMap
+	default:
+		return "", cmp.Or(version.err, errReading)
+	}
+}
+
+// hasExpectedNumbers reports whether each wildcard of the path stands for a manifest_kbps of the session API.
+func (r *rendering) hasExpectedNumbers() bool {
+	channel := &r.topology.Channels[r.channel]
+	var expected []string
+	for rung := range channel.Ladder {
+		expected = append(expected, fmt.Sprint(channel.ComputeLimit(rung)))
+	}
+	return !slices.ContainsFunc(r.playlist.Numbers, func(number string) bool { return !slices.Contains(expected, number) })
+}
+
+// findLowerPath returns the playlist that replaces the requested one under ceilingKbps, or "".
+func (r *rendering) findLowerPath(ceilingKbps int64) string {
+	if len(r.playlist.Ladder) == 0 {
+		return ""
+	}
+	if rung := r.playlist.FindRung(ceilingKbps); rung+1 < len(r.playlist.Ladder) {
+		return r.playlist.Ladder[rung].Playlist
+	}
+	return ""
+}
+
+// prefetchPlaylist starts to read the playlist of ceilingKbps, so that a slow packager's delays do not add up.
+func (r *rendering) prefetchPlaylist(ceilingKbps int64) {
+	if path := r.findLowerPath(ceilingKbps); path != "" {
+		source := r.buildSource(path)
+		r.packager.files.open(source.url).startRead(source)
+	}
 }
 
 func (r *rendering) findCeilingKbps(publishedAt clock.Millis) int64 {
@@ -87,7 +162,11 @@ func (r *rendering) limitMPD(text string) (string, error) {
 	if !r.playlist.Substitute {
 		return "", fmt.Errorf("%s is an MPD, whose stream map needs steer manifest --substitute", r.path)
 	}
-	return manifest.LimitMPD(r.path, text, r.playlist.Stream, r.findCeilingKbps(r.schedule.Now))
+	text, problem, err := manifest.LimitMPD(r.path, text, r.playlist.Stream, r.findCeilingKbps(r.schedule.Now))
+	if problem != nil {
+		r.reportExcess(problem.Error())
+	}
+	return text, err
 }
 
 // limitMediaPlaylist lists each segment under the decision that was in effect at its publication.
@@ -96,12 +175,19 @@ func (r *rendering) limitMediaPlaylist(text string) (string, error) {
 	if err != nil || len(playlist.Segments) == 0 {
 		return text, err
 	}
-	ceilingsKbps, err := r.listCeilings(playlist)
+	index := r.packager.segments.open(r.path)
+	records, err := r.dateSegments(playlist, index)
 	if err != nil {
 		return "", err
 	}
-	if ceilingsKbps, err = r.limitOversizedSegments(playlist, ceilingsKbps); err != nil {
+	ceilingsKbps := r.listCeilings(records)
+	minCount := min(len(ceilingsKbps), getMinListedCount(playlist))
+	ceilingsKbps = r.limitOversizedSegments(playlist, index, records, ceilingsKbps)
+	if ceilingsKbps, err = r.readLowerPlaylists(playlist, ceilingsKbps); err != nil {
 		return "", err
+	}
+	if len(ceilingsKbps) < minCount {
+		return "", errReading
 	}
 	if len(ceilingsKbps) < len(playlist.Segments) {
 		playlist.Truncate(len(ceilingsKbps))
@@ -110,50 +196,120 @@ func (r *rendering) limitMediaPlaylist(text string) (string, error) {
 	listing.Lock()
 	defer listing.Unlock()
 	listing.SetCeilings(playlist, ceilingsKbps)
-	return cmp.Or(listing.Splice(playlist, r.playlist.BuildSources(r.readLowerPlaylist), r.schedule.Now.Time()), playlist).Format(), nil
+	spliced := cmp.Or(listing.Splice(playlist, r.playlist.BuildSources(r.takeLowerPlaylist), r.schedule.Now.Time()), playlist)
+	if count := len(spliced.Segments); count > 0 {
+		r.checkRendition(&spliced.Segments[count-1], ceilingsKbps[spliced.GetEndSequence()-1-playlist.FirstSequence])
+	}
+	return spliced.Format(), nil
 }
 
-// listCeilings returns the ceiling of each segment of playlist, up to the first whose decision may be on its way.
-func (r *rendering) listCeilings(playlist *hls.MediaPlaylist) (ceilingsKbps []int64, err error) {
+func getMinListedCount(playlist *hls.MediaPlaylist) int {
+	return max(len(playlist.Segments)-maxDelayedSegmentCount, 1)
+}
+
+// checkRendition reports a segment that is listed from a rendition above ceilingKbps.
+func (r *rendering) checkRendition(segment *hls.Segment, ceilingKbps int64) {
+	isSource := func(track gate.Track) bool { return track.Playlist == segment.GetPlaylistPath() }
+	if path := r.findLowerPath(ceilingKbps); path != "" && !slices.ContainsFunc(r.playlist.Ladder[:r.playlist.FindRung(ceilingKbps)+1], isSource) {
+		r.reportExcess(fmt.Sprintf("%s is unreadable, has stopped, or matches neither the dates nor the numbers of %s", path, r.path))
+	}
+}
+
+// dateSegments returns the record of each segment of playlist, which has at least one.
+func (r *rendering) dateSegments(playlist *hls.MediaPlaylist, index *segmentIndex) ([]*segmentRecord, error) {
+	const advice = "correct the packager's clock or shared_playlists.publication_delay"
 	ends := playlist.ListEndTimes()
 	if ends == nil {
-		return nil, fmt.Errorf("%s has no EXT-X-PROGRAM-DATE-TIME", r.path)
+		return nil, fmt.Errorf("%s has no EXT-X-PROGRAM-DATE-TIME in the form 2030-01-31T20:00:00.000Z", r.path)
 	}
-	delay := r.topology.Deployment.SharedPlaylists.PublicationDelay
-	if lead := clock.FromTime(ends[len(ends)-1].Add(delay)) - r.schedule.Now; lead > maxDateLead {
-		return nil, fmt.Errorf("the newest segment of %s is dated %.1f s ahead; correct the packager's clock or shared_playlists.publication_delay", r.path, lead.Seconds())
+	lead := r.getPublicationTime(ends[len(ends)-1]) - r.schedule.Now
+	if lead > maxDateLead {
+		return nil, fmt.Errorf("the newest segment of %s is dated %.1f s ahead; %s", r.path, lead.Seconds(), advice)
 	}
+	records, hasGrown := index.listRecords(playlist, ends)
+	if hasGrown && -lead > maxDateLag && !playlist.HasEnded() {
+		r.reportExcess(fmt.Sprintf("the newest segment of %s is dated %.0f s ago, so each ceiling applies that much later; %s", r.path, -lead.Seconds(), advice))
+	}
+	return records, nil
+}
+
+func (r *rendering) getPublicationTime(end time.Time) clock.Millis {
+	return clock.FromTime(end.Add(r.topology.Deployment.SharedPlaylists.PublicationDelay))
+}
+
+// listCeilings returns the ceiling of each of records, up to the first whose decision may be on its way.
+func (r *rendering) listCeilings(records []*segmentRecord) (ceilingsKbps []int64) {
 	mayGetDecision := r.schedule.Now < r.schedule.CompleteUntil+group.MaxDecisionWait
-	for _, end := range ends {
-		publishedAt := clock.FromTime(end.Add(delay))
+	for _, record := range records {
+		publishedAt := r.getPublicationTime(record.end)
 		if mayGetDecision && publishedAt >= r.schedule.CompleteUntil {
 			break
 		}
 		ceilingsKbps = append(ceilingsKbps, r.findCeilingKbps(publishedAt))
 	}
-	return ceilingsKbps, nil
+	return ceilingsKbps
 }
 
 // limitOversizedSegments lowers the ceiling of each oversized segment of playlist. Its result ends before the first segment whose size is
 // still being read. The renditions of a segment are oversized together, so it reads only the requested one's.
-func (r *rendering) limitOversizedSegments(playlist *hls.MediaPlaylist, ceilingsKbps []int64) ([]int64, error) {
+func (r *rendering) limitOversizedSegments(playlist *hls.MediaPlaylist, index *segmentIndex, records []*segmentRecord, ceilingsKbps []int64) []int64 {
 	if ladder := r.playlist.Ladder; len(ladder) == 1 || ladder[len(ladder)-1].MeanSegmentBytes == 0 {
-		return ceilingsKbps, nil
+		return ceilingsKbps
 	}
-	byteCounts := r.packager.listSizes(r.topology.Deployment.SharedPlaylists.Origin, playlist)
-	if len(byteCounts) < max(len(playlist.Segments)-maxDelayedSegmentCount, 1) {
-		return nil, errReadingSizes
+	byteCounts, readCount := r.packager.listSizes(r.topology.Deployment.SharedPlaylists.Origin, playlist, index, records, r.getDeadline())
+	// After the standby, only the packager's playlist is left, which differs in more URLs than one with unknown sizes.
+	if r.source != SourceStandby || readCount >= getMinListedCount(playlist) {
+		ceilingsKbps = ceilingsKbps[:min(len(ceilingsKbps), readCount)]
 	}
-	ceilingsKbps = ceilingsKbps[:min(len(ceilingsKbps), len(byteCounts))]
-	for index, kbps := range ceilingsKbps {
-		ceilingsKbps[index] = min(kbps, r.playlist.LimitSegment(byteCounts[index]))
+	for position, kbps := range ceilingsKbps {
+		ceilingsKbps[position] = min(kbps, r.playlist.LimitSegment(byteCounts[position]))
+	}
+	return ceilingsKbps
+}
+
+// lowerPlaylist is a result of hls.Sources.Read. isPending means that it is too early to replace the rendition by another.
+type lowerPlaylist struct {
+	playlist              *hls.MediaPlaylist
+	isOutdated, isPending bool
+}
+
+// readLowerPlaylists reads the playlists of ceilingsKbps. Its result ends before the first segment whose playlist is pending.
+func (r *rendering) readLowerPlaylists(requested *hls.MediaPlaylist, ceilingsKbps []int64) ([]int64, error) {
+	for _, kbps := range slices.Compact(slices.Clone(ceilingsKbps)) {
+		r.prefetchPlaylist(kbps)
+	}
+	r.lowerByPath = map[string]lowerPlaylist{}
+	for position, kbps := range ceilingsKbps {
+		path := r.findLowerPath(kbps)
+		if _, isRead := r.lowerByPath[path]; isRead || path == "" {
+			continue
+		}
+		lower := r.readLowerPlaylist(path)
+		if lower.isPending {
+			return ceilingsKbps[:position], nil
+		}
+		if !lower.isOutdated && lower.playlist != nil && lower.playlist.HasOtherDurations(requested) {
+			return nil, fmt.Errorf("the segments of %s and %s have different durations", r.path, path)
+		}
+		r.lowerByPath[path] = lower
 	}
 	return ceilingsKbps, nil
 }
 
-// readLowerPlaylist implements hls.Sources.Read.
-func (r *rendering) readLowerPlaylist(path string) (playlist *hls.MediaPlaylist, isOutdated bool) {
-	text, err := r.readPlaylist(path)
-	playlist, _ = hls.ParseMediaPlaylist(path, text)
-	return playlist, err != nil
+func (r *rendering) readLowerPlaylist(path string) lowerPlaylist {
+	source := r.buildSource(path)
+	version := r.readFile(path, r.packager.files.open(source.url), source)
+	lower := lowerPlaylist{isOutdated: !version.isRecent()}
+	lower.isPending = lower.isOutdated && (version.err == nil || time.Since(version.failingSince) < failureTimeout)
+	lower.playlist, _ = hls.ParseMediaPlaylist(path, version.text)
+	return lower
+}
+
+// takeLowerPlaylist implements hls.Sources.Read.
+func (r *rendering) takeLowerPlaylist(path string) (playlist *hls.MediaPlaylist, isOutdated bool) {
+	lower, isRead := r.lowerByPath[path]
+	if !isRead {
+		lower = r.readLowerPlaylist(path)
+	}
+	return lower.playlist, lower.isOutdated
 }

@@ -59,7 +59,7 @@ func NewServer(getTopology func() *topology.Topology, requestSchedule func(group
 
 // ServePlaylist answers a request that matches Pattern, for a PoP in scope.
 func (s *Server) ServePlaylist(writer http.ResponseWriter, request *http.Request, scope pki.Scope) {
-	r := rendering{Server: s, topology: s.getTopology(), playlistKey: playlistKey{path: "/" + request.PathValue("path")}}
+	r := rendering{Server: s, topology: s.getTopology(), startedAt: time.Now(), playlistKey: playlistKey{path: "/" + request.PathValue("path")}}
 	var err error
 	if r.pop, err = scope.FindPop(r.topology, request.PathValue("pop")); err != nil {
 		http.Error(writer, err.Error(), http.StatusForbidden)
@@ -100,25 +100,37 @@ func (s *Server) ServePlaylist(writer http.ResponseWriter, request *http.Request
 
 func (s *Server) refuseRequest(writer http.ResponseWriter, err error) {
 	if !errors.Is(err, errNotInStreamMap) {
-		s.mutex.Lock()
-		s.problem, s.problemAt = err.Error(), time.Now()
-		s.mutex.Unlock()
+		s.recordProblem("serves no shared playlist, so the CDN takes it from its next origin: " + err.Error())
 	}
 	status := http.StatusBadGateway
-	if errors.Is(err, errReadingSizes) {
+	switch isReading := errors.Is(err, errReading); {
+	case isReading && s.source == SourceStandby:
+		status = RetryStatus
+	case isReading:
 		status = http.StatusServiceUnavailable
-	} else if errors.Is(err, errNotShared) {
+	case errors.Is(err, errNotShared):
 		status = http.StatusNotFound
 	}
 	http.Error(writer, err.Error(), status)
 }
 
-// DescribeProblem returns why a recent request got no playlist although the decisions were known, or "".
+// reportExcess follows a playlist that is served although it may exceed its ceiling.
+func (s *Server) reportExcess(cause string) {
+	s.recordProblem("serves a shared playlist that does not follow its ceiling: " + cause)
+}
+
+func (s *Server) recordProblem(problem string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.problem, s.problemAt = problem, time.Now()
+}
+
+// DescribeProblem returns why a recent request got no playlist under its ceiling although the decisions were known, or "".
 func (s *Server) DescribeProblem() string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if time.Since(s.problemAt) > problemMemory {
 		return ""
 	}
-	return "serves no shared playlist, so the CDN takes it from its next origin: " + s.problem
+	return s.problem
 }

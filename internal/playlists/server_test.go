@@ -38,30 +38,47 @@ type fixture struct {
 	// files maps a path to its content.
 	files     sync.Map
 	readCount atomic.Int64
-	schedule  group.Schedule
-	scope     pki.Scope
-	server    *Server
+	// delay is the time.Duration that each response takes.
+	delay    atomic.Int64
+	schedule group.Schedule
+	scope    pki.Scope
+	server   *Server
+}
+
+func (f *fixture) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodGet {
+		f.readCount.Add(1)
+	}
+	content, found := f.files.Load(request.URL.Path)
+	if handler, isHandler := content.(http.HandlerFunc); isHandler {
+		handler(writer, request)
+	} else if found {
+		fmt.Fprint(writer, content)
+	} else {
+		http.NotFound(writer, request)
+	}
+}
+
+// RoundTrip needs no socket, so it works in virtual time.
+func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
+	delay := time.Duration(f.delay.Load())
+	if deadline, found := request.Context().Deadline(); found && time.Until(deadline) < delay {
+		time.Sleep(time.Until(deadline))
+		return nil, context.DeadlineExceeded
+	}
+	time.Sleep(delay)
+	recorder := httptest.NewRecorder()
+	f.ServeHTTP(recorder, request)
+	response := recorder.Result()
+	response.Request, response.ContentLength = request, max(response.ContentLength, int64(recorder.Body.Len()))
+	return response, nil
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, schedule: group.Schedule{Now: start + clock.Hour, CompleteUntil: 1}}
-	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodGet {
-			f.readCount.Add(1)
-		}
-		content, found := f.files.Load(request.URL.Path)
-		if handler, isHandler := content.(http.HandlerFunc); isHandler {
-			handler(writer, request)
-		} else if found {
-			fmt.Fprint(writer, content)
-		} else {
-			http.NotFound(writer, request)
-		}
-	}))
-	t.Cleanup(origin.Close)
 	deployment := roletest.NewDeployment()
 	deployment.Providers[0].SharedPlaylists = true
-	deployment.SharedPlaylists = config.SharedPlaylists{Origin: origin.URL, StreamMaps: []string{"missing.json", "streams.json"}}
+	deployment.SharedPlaylists = config.SharedPlaylists{Origin: "http://packager.example", StreamMaps: []string{"missing.json", "streams.json"}}
 	f.topology = topology.New(deployment)
 	ladder := f.topology.Channels[0].Ladder
 	buildLadder := func(playlist, segments string) [][]gate.Track {
@@ -75,6 +92,7 @@ func newFixture(t *testing.T) *fixture {
 	streamMap, _ := json.Marshal(gate.StreamMap{Version: gate.StreamMapVersion, Streams: []gate.Stream{
 		{Manifest: "/live/stream.m3u8", HoldBackSeconds: 6, Ladders: buildLadder("/live/NAME/index.m3u8", "/live/NAME/*.m4s"), Others: []gate.Track{{Playlist: "/live/text.m3u8"}}},
 		{Manifest: "/dash/stream.mpd", Substitute: true, Ladders: buildLadder("", "/dash/NAME/*.m4s")},
+		{Manifest: "/dash/stream-*.mpd", Substitute: true, Ladders: buildLadder("", "/dash/NAME/*.m4s")},
 		{Manifest: "/dash/ordinary.mpd", Ladders: buildLadder("", "/dash/NAME-*.m4s")},
 	}})
 	f.files.Store("/streams.json", string(streamMap))
@@ -84,6 +102,13 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) restartServer() {
 	f.server = NewServer(func() *topology.Topology { return f.topology }, func(group.ID, topology.PopID) group.Schedule { return f.schedule })
+	f.server.packager.client.Transport = f
+}
+
+func (f *fixture) newStandby(statePath string) *Standby {
+	standby := NewStandby(f.topology, statePath, slog.Default())
+	standby.server.packager.client.Transport = f
+	return standby
 }
 
 // publishWindow writes both playlists. Only segment 2 has a date if it is in the window, and otherwise the first.
@@ -285,7 +310,7 @@ func TestStandbyHoldsTheLastDecisionsAcrossARestart(t *testing.T) {
 			t.Errorf("the standby lists\n%s\nexpected %s", body, expected)
 		}
 	}
-	standby := NewStandby(f.topology, statePath, slog.Default())
+	standby := f.newStandby(statePath)
 	expectURIs(standby, "low/init.mp4 low/0.m4s low/1.m4s low/2.m4s")
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -297,7 +322,7 @@ func TestStandbyHoldsTheLastDecisionsAcrossARestart(t *testing.T) {
 		cancel()
 	}()
 	standby.Run(ctx, edge.Client(), []string{edge.URL})
-	expectURIs(NewStandby(f.topology, statePath, slog.Default()), "init.mp4 0.m4s 1.m4s low/init.mp4 low/2.m4s")
+	expectURIs(f.newStandby(statePath), "init.mp4 0.m4s 1.m4s low/init.mp4 low/2.m4s")
 
 	response, err := edge.Client().Get(edge.URL + "?after=1,x")
 	require.NoError(t, err)
@@ -325,7 +350,7 @@ func TestStandbyFollowsTheNewestEdge(t *testing.T) {
 func TestExpiryIsOnTheCachesClock(t *testing.T) {
 	f := newFixture(t)
 	f.publishWindow(0, 3)
-	handler := NewStandby(f.topology, filepath.Join(t.TempDir(), "decisions"), slog.Default()).BuildHandler()
+	handler := f.newStandby(filepath.Join(t.TempDir(), "decisions")).BuildHandler()
 	for query, expected := range map[string]string{"?cache_time=1234.567": "@1234", "?cache_time=x": "", "": ""} {
 		recorder := httptest.NewRecorder()
 		handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, PathPrefix+"alpha-1/g0-0-0-0/live/low/index.m3u8"+query, nil))

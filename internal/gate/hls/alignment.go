@@ -18,8 +18,14 @@ const maxPublicationLag = 2
 // maxDateRepeatCount is the number of segments with one date that are compared, as in a slate that loops.
 const maxDateRepeatCount = 64
 
-// dateLayouts are the forms of EXT-X-PROGRAM-DATE-TIME. ffmpeg writes the second.
-var dateLayouts = []string{time.RFC3339, "2006-01-02T15:04:05Z0700"}
+// Renditions have other durations if most of the last comparedSegmentCount segments differ by over maxDurationError seconds.
+const (
+	comparedSegmentCount = 8
+	maxDurationError     = 0.05
+)
+
+// dateLayouts are the forms of EXT-X-PROGRAM-DATE-TIME. ffmpeg writes the second, and one without a zone is in UTC.
+var dateLayouts = []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04:05"}
 
 // datedSegment has the Unix times in seconds at which a segment starts and ends.
 type datedSegment struct {
@@ -43,6 +49,7 @@ func (p *MediaPlaylist) listDatedSegments() (dated []datedSegment) {
 				for _, layout := range dateLayouts {
 					if date, err := time.Parse(layout, value); err == nil {
 						next = float64(date.UnixMilli()) / 1000
+						break
 					}
 				}
 			}
@@ -130,10 +137,36 @@ func (p *MediaPlaylist) HasOtherDates(other *MediaPlaylist) bool {
 	return offsets != nil && !slices.Contains(offsets, 0)
 }
 
+// HasOtherDurations reports whether p divides its newest media into other segments than other does, so that none can replace another.
+func (p *MediaPlaylist) HasOtherDurations(other *MediaPlaylist) bool {
+	others := other.listNewestDatedSegments()
+	var comparedCount, differentCount int
+	for _, segment := range p.listNewestDatedSegments() {
+		if index := slices.IndexFunc(others, func(match datedSegment) bool { return match.contains((segment.start + segment.end) / 2) }); index >= 0 {
+			comparedCount++
+			if math.Abs(segment.end-segment.start-others[index].end+others[index].start) > maxDurationError {
+				differentCount++
+			}
+		}
+	}
+	return differentCount > max(1, comparedCount/2)
+}
+
+// listNewestDatedSegments returns the last comparedSegmentCount elements of listDatedSegments, without their sequence numbers.
+func (p *MediaPlaylist) listNewestDatedSegments() []datedSegment {
+	first := max(0, len(p.Segments)-comparedSegmentCount)
+	for first > 0 && !slices.ContainsFunc(p.Segments[first].Tags, isDate) {
+		first--
+	}
+	dated := (&MediaPlaylist{Segments: p.Segments[first:]}).listDatedSegments()
+	return dated[max(0, len(dated)-comparedSegmentCount):]
+}
+
+func isDate(line string) bool { return strings.HasPrefix(line, "#EXT-X-PROGRAM-DATE-TIME:") }
+
 // ReplaceWith replaces s by another rendition's segment. It keeps its own date ranges, and its date if other has none: a
 // packager may write one only for the first segment of a playlist.
 func (s *Segment) ReplaceWith(other Segment) {
-	isDate := func(line string) bool { return strings.HasPrefix(line, "#EXT-X-PROGRAM-DATE-TIME:") }
 	keepsDate := !slices.ContainsFunc(other.Tags, isDate)
 	ownTags := slices.DeleteFunc(slices.Clone(s.Tags), func(line string) bool { return !isDateRange(line) && (!keepsDate || !isDate(line)) })
 	*s = other

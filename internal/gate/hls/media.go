@@ -194,6 +194,9 @@ func (s *Segment) rebaseTags(playlistPath string, lines ...string) []string {
 	return lines
 }
 
+// GetPlaylistPath returns the path of the playlist from which s was read.
+func (s *Segment) GetPlaylistPath() string { return s.playlistPath }
+
 // IsGap reports whether the packager has marked s as missing, so that no player requests it.
 func (s *Segment) IsGap() bool { return slices.Contains(s.Tags, "#EXT-X-GAP") }
 

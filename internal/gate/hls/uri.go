@@ -12,6 +12,9 @@ import (
 // DefineTag declares a variable.
 const DefineTag = "#EXT-X-DEFINE"
 
+// maxExpansionBytes bounds the text that the variables of one playlist add. Later references are left to the player.
+const maxExpansionBytes = 32 << 20
+
 var variableReference = regexp.MustCompile(`\{\$[\w-]+\}`)
 
 // FileKind says what a URI names.
@@ -196,8 +199,10 @@ func (r Resolver) ExpandVariables(text string) (expanded string, valueByName map
 			valueByName[tag.GetValue("IMPORT")] = value
 		}
 	}
+	remainingBytes := maxExpansionBytes
 	return variableReference.ReplaceAllStringFunc(text, func(reference string) string {
-		if value, found := valueByName[reference[len("{$"):len(reference)-1]]; found {
+		if value, found := valueByName[reference[len("{$"):len(reference)-1]]; found && len(value) <= remainingBytes {
+			remainingBytes -= len(value)
 			return value
 		}
 		return reference

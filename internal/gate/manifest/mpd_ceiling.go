@@ -1,9 +1,12 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/beevik/etree"
 
@@ -11,17 +14,20 @@ import (
 	"kiwara.example/steer/internal/gate/hls"
 )
 
+// maxUpdatePeriod is the longest minimumUpdatePeriod that is not reported.
+const maxUpdatePeriod = time.Minute
+
 // LimitMPD returns text, the steered or plain MPD of stream at mpdPath, in which each video representation above ceilingKbps has
 // the segments of the highest one below it. It keeps its own initialization segment, because players load that only once. Only a
-// SegmentTemplate changes, and only in a ladder that permits substitution.
-func LimitMPD(mpdPath, text string, stream *gate.Stream, ceilingKbps int64) (string, error) {
+// SegmentTemplate changes, and only in a ladder that permits substitution. problem says why a player of the result may exceed the ceiling.
+func LimitMPD(mpdPath, text string, stream *gate.Stream, ceilingKbps int64) (limited string, problem, err error) {
 	document := etree.NewDocument()
 	if err := document.ReadFromString(text); err != nil {
-		return "", err
+		return "", nil, err
 	}
 	mpd := document.SelectElement("MPD")
 	if mpd == nil {
-		return "", errors.New("the root element is not MPD")
+		return "", nil, errors.New("the root element is not MPD")
 	}
 	base := mpdPath
 	if baseURL := mpd.SelectElement("BaseURL"); baseURL != nil {
@@ -32,9 +38,24 @@ func LimitMPD(mpdPath, text string, stream *gate.Stream, ceilingKbps int64) (str
 		base = hls.ResolvePath(mpdPath, uri)
 	}
 	for _, period := range mpd.SelectElements("Period") {
-		limitPeriod(period, base, stream, ceilingKbps)
+		problem = cmp.Or(limitPeriod(period, base, stream, ceilingKbps), problem)
 	}
-	return document.WriteToString()
+	if problem = cmp.Or(problem, checkUpdatePeriod(mpd)); problem != nil {
+		problem = fmt.Errorf("%s: %w", mpdPath, problem)
+	}
+	limited, err = document.WriteToString()
+	return limited, problem, err
+}
+
+// checkUpdatePeriod returns an error for a live MPD that players rarely reload, since only a reload brings a new ceiling.
+func checkUpdatePeriod(mpd *etree.Element) error {
+	value := mpd.SelectAttrValue("minimumUpdatePeriod", "")
+	_, timePart, _ := strings.Cut(value, "T")
+	period, _ := time.ParseDuration(strings.ToLower(timePart))
+	if mpd.SelectAttrValue("type", "") == "dynamic" && (value == "" || period > maxUpdatePeriod) {
+		return fmt.Errorf("minimumUpdatePeriod is %.40q, expected about one segment", value)
+	}
+	return nil
 }
 
 // templatedRepresentation has the media template of a representation with its own values, and the pattern of those segments.
@@ -43,21 +64,26 @@ type templatedRepresentation struct {
 	media, pattern string
 }
 
-func limitPeriod(period *etree.Element, base string, stream *gate.Stream, ceilingKbps int64) {
+func limitPeriod(period *etree.Element, base string, stream *gate.Stream, ceilingKbps int64) (problem error) {
 	var all []templatedRepresentation
 	byPattern := map[string]templatedRepresentation{}
 	for _, element := range period.FindElements("AdaptationSet/Representation") {
 		levels := representation{element, element.Parent(), period}
 		media := levels.selectChildren("SegmentTemplate").getValue("media")
-		if rendition, err := levels.buildRendition(base); err == nil && media != "" {
+		if rendition, err := levels.buildRendition(base); err == nil {
 			bandwidth, _ := strconv.ParseInt(levels.getValue("bandwidth"), 10, 40)
 			all = append(all, templatedRepresentation{levels, levels.insertOwnValues(media, bandwidth), rendition.Track.Segments})
 			byPattern[rendition.Track.Segments] = all[len(all)-1]
 		}
 	}
 	for _, own := range all {
-		lower, found := byPattern[stream.FindSubstitute(own.pattern, ceilingKbps)]
-		if !found || lower.pattern == own.pattern {
+		substitute := stream.FindSubstitute(own.pattern, ceilingKbps)
+		if substitute == own.pattern {
+			continue
+		}
+		lower := byPattern[substitute]
+		if lower.media == "" || own.media == "" {
+			problem = fmt.Errorf("the representations of %s and %s are not both in one period, with a SegmentTemplate", own.pattern, substitute)
 			continue
 		}
 		template := own.representation[0].SelectElement("SegmentTemplate")
@@ -68,4 +94,5 @@ func limitPeriod(period *etree.Element, base string, stream *gate.Stream, ceilin
 		}
 		template.CreateAttr("media", hls.RebaseURI(lower.media, lower.resolveBase(base), own.resolveBase(base)))
 	}
+	return problem
 }
