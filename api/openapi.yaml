@@ -235,6 +235,7 @@ paths:
           description: The edge issues a new grant, unless the player polls it. A session that is playing outlives its token.
           schema: {type: string, enum: [playing, resuming]}
         - {name: if_known, in: query, description: Answer 421 unless this edge has the session., schema: {type: boolean}}
+        - {name: may_decline, in: query, description: "Answer 421 if this edge is starting, stopping or cut off, and sends its players to a peer.", schema: {type: boolean}}
         - name: overhead_kbps
           in: query
           description: A rate of manifests and response headers. The grant states for how long the edge has paid for it, if at all.

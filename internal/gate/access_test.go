@@ -88,6 +88,30 @@ func TestChannelReadsOnlyTheNumberedKeysThatItsPlaylistsList(t *testing.T) {
 	})
 }
 
+// decliningEdges is a platform whose edges all send their players to a peer.
+type decliningEdges struct {
+	*fixture
+	conditions []string
+}
+
+func (p *decliningEdges) RequestGrant(ctx context.Context, query string) (string, error) {
+	parameters, _ := url.ParseQuery(query)
+	p.conditions = append(p.conditions, parameters.Get("if_known")+"/"+parameters.Get("may_decline"))
+	if parameters.Has("may_decline") {
+		return "", ErrMisdirected
+	}
+	return p.fixture.RequestGrant(ctx, query)
+}
+
+func TestRenewalUsesAnUnhealthyEdgeOnlyAsALastResort(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		edges := &decliningEdges{fixture: f}
+		e := &exchange{gate: f.gate, platform: edges, session: f.session, token: testToken}
+		require.NoError(t, e.fetchGrant(t.Context(), renewPlaying))
+		f.expectEqual("if_known/may_decline of each request", edges.conditions, []string{"true/true", "/true", "/"})
+	})
+}
+
 // costlierPop is a platform whose edge has paid for the gate's PoP only from paidAt.
 type costlierPop struct {
 	*fixture

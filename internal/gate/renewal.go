@@ -85,10 +85,16 @@ func (e *exchange) requestGrant(ctx context.Context, query url.Values) (grant Gr
 	if signedState := e.copyState().SignedState; signedState != "" {
 		query.Set("state", signedState)
 	}
-	// Any edge of the region can continue the session, but only the one that has it knows its newest grant.
-	text, err = e.platform.RequestGrant(ctx, query.Encode()+"&if_known=true")
-	if errors.Is(err, ErrMisdirected) {
-		text, err = e.platform.RequestGrant(ctx, query.Encode())
+	// Any edge of the region can continue the session, but only the one that has it knows its newest grant. An edge that sends its
+	// players to a peer declines a renewal too, unless no other takes it.
+	conditions := []string{"&if_known=true", ""}
+	if query.Has("renew") {
+		conditions = []string{"&if_known=true&may_decline=true", "&may_decline=true", ""}
+	}
+	for _, condition := range conditions {
+		if text, err = e.platform.RequestGrant(ctx, query.Encode()+condition); !errors.Is(err, ErrMisdirected) {
+			break
+		}
 	}
 	if err == nil {
 		grant, err = VerifyGrant(text, e.gate.Pop, e.gate.Key)

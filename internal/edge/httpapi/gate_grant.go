@@ -80,6 +80,9 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 	poll := &polls[0]
 	isMisdirected := false
 	s.options.Do(func(now clock.Millis, core Edge) {
+		if isMisdirected = parameters.Get("may_decline") == "true" && core.ShouldRedirect(now); isMisdirected {
+			return
+		}
 		isForked := isPlaying && core.ForkState(now, &poll.State, pop)
 		isNewest := isForked || core.UpdateState(&poll.State) || !isRenewal && now-poll.State.IssuedAt <= recentStateAge
 		// No push tells such a gate that the player now polls another edge.
@@ -105,7 +108,7 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 	})
 	switch {
 	case isMisdirected:
-		refuse(writer, http.StatusMisdirectedRequest, "this edge does not have the session")
+		refuse(writer, http.StatusMisdirectedRequest, "this edge does not have the session, or sends its sessions to a peer")
 	case poll.RepliedAt >= poll.State.ExpiresAt:
 		refuse(writer, http.StatusForbidden, unauthorizedProblem)
 	default:

@@ -95,6 +95,14 @@ func TestSessionAtSeveralGatesAtOncePaysForEach(t *testing.T) {
 	}
 }
 
+func TestUnhealthyEdgeDeclinesAGatesRenewal(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	expectEqual(t, "status of a healthy edge", v.requestGrant("cdn-a", "renew=playing&may_decline=true").Code, http.StatusOK)
+	v.edge.shouldRedirect = true
+	expectEqual(t, "status of an unhealthy edge", v.requestGrant("cdn-a", "renew=playing&may_decline=true").Code, http.StatusMisdirectedRequest)
+	expectEqual(t, "status if no other edge has answered", v.requestGrant("cdn-a", "renew=playing").Code, http.StatusOK)
+}
+
 func TestPeerContinuesFromTheGatesState(t *testing.T) {
 	f := newFixture(t)
 	v := f.startPlaying(popA)
