@@ -50,7 +50,24 @@ func (e *Edge) RequestSchedule(now clock.Millis, id group.ID, pop topology.PopID
 }
 
 func (e *Edge) isBehindPeer(now clock.Millis, shard topology.ShardID) bool {
-	return now > e.leases.groups[shard].log.GetCompleteUntil() && (e.peers.worseSince != 0 || e.ShouldRedirect(now))
+	completeUntil := e.leases.groups[shard].log.GetCompleteUntil()
+	// One record is on its way to every edge at times.
+	missedAfter := completeUntil + 3*clock.FromDuration(e.GetTopology().Deployment.Policy.Period)/2
+	hasMissedRecords := slices.ContainsFunc(e.peers.peers, func(other peer) bool {
+		return other.isReachable(now) && clock.Millis(other.report.GetGroupsCompleteUntilMs()[uint32(shard)]) > missedAfter
+	})
+	return now > completeUntil && (hasMissedRecords || e.peers.worseSince != 0 || e.ShouldRedirect(now))
+}
+
+// listGroupProgress returns EdgeHealth.GroupsCompleteUntilMs.
+func (l *leaseTable) listGroupProgress() map[uint32]int64 {
+	progress := map[uint32]int64{}
+	for shard := range l.groups {
+		if completeUntil := l.groups[shard].log.GetCompleteUntil(); completeUntil != 0 {
+			progress[uint32(shard)] = int64(completeUntil)
+		}
+	}
+	return progress
 }
 
 // ListGroupUpdates returns the group decisions after known, which has a sequence for each shard, or fewer.

@@ -90,7 +90,7 @@ func (p *peerTracker) record(now clock.Millis, from topology.NodeID, report *mes
 	}
 }
 
-func (p *peerTracker) update(now clock.Millis, own health, clocks *clockTable, handler *polling.Handler) {
+func (p *peerTracker) update(now clock.Millis, own health, clocks *clockTable, handler *polling.Handler, leases *leaseTable) {
 	p.updateStart(now, own)
 	if p.handover.isDraining {
 		own = health{}
@@ -111,7 +111,7 @@ func (p *peerTracker) update(now clock.Millis, own health, clocks *clockTable, h
 			HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasCredit: own.hasCredit,
 			IsStarting: p.handover.isStarting, IsDraining: p.handover.isDraining,
 			Clock: uint32(clocks.Own), ObservedClocks: clocks.observed.ListClocks(),
-			RenewedSessions: handler.TakeRenewedSessions(),
+			RenewedSessions: handler.TakeRenewedSessions(), GroupsCompleteUntilMs: leases.listGroupProgress(),
 		})
 	}
 }

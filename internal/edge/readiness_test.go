@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -47,4 +48,32 @@ func TestEdgeThatNoShardAnswersIsUnready(t *testing.T) {
 	if f.getUnreadyReason(1) == "" {
 		t.Error("the edge is ready, although no shard has answered it")
 	}
+}
+
+func TestEdgeServesNoPlaylistOfAShardWhoseRecordsOnlyAPeerGets(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	deliverRecords := func(seconds int, edges ...*Edge) {
+		for range seconds {
+			for _, e := range edges {
+				e.leases.groups[0].log.Apply(&message.GroupUpdate{CompleteUntilMs: int64(f.now + group.GetLead(e.GetTopology()))})
+			}
+			f.advance(clock.Second)
+		}
+	}
+	expectServing := func(description string, expected ...bool) {
+		t.Helper()
+		for index, e := range f.edges {
+			if isServing := e.RequestSchedule(f.now, group.ID{}, 0).CompleteUntil != 0; isServing != expected[index] {
+				t.Errorf("%s, edge %d serves playlists: %t", description, index, isServing)
+			}
+		}
+	}
+	deliverRecords(3, f.edges[:]...)
+	deliverRecords(1, f.edges[0])
+	expectServing("with one record on its way", true, true)
+	deliverRecords(1, f.edges[0])
+	expectServing("after two records for only one edge", true, false)
+	deliverRecords(1, f.edges[:]...)
+	deliverRecords(10)
+	expectServing("without a leader", true, true)
 }

@@ -659,8 +659,10 @@ type EdgeHealth struct {
 	ObservedClocks []uint32 `protobuf:"varint,21,rep,packed,name=observed_clocks,json=observedClocks,proto3" json:"observed_clocks,omitempty"`
 	// renewed_sessions has the keys of sessions whose lifetime the sender has extended beyond that of their tokens.
 	RenewedSessions []uint64 `protobuf:"fixed64,71,rep,packed,name=renewed_sessions,json=renewedSessions,proto3" json:"renewed_sessions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// groups_complete_until_ms has, by shard, the time until which the sender has the decisions for shared playlists.
+	GroupsCompleteUntilMs map[uint32]int64 `protobuf:"bytes,72,rep,name=groups_complete_until_ms,json=groupsCompleteUntilMs,proto3" json:"groups_complete_until_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *EdgeHealth) Reset() {
@@ -749,6 +751,13 @@ func (x *EdgeHealth) GetRenewedSessions() []uint64 {
 	return nil
 }
 
+func (x *EdgeHealth) GetGroupsCompleteUntilMs() map[uint32]int64 {
+	if x != nil {
+		return x.GroupsCompleteUntilMs
+	}
+	return nil
+}
+
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
@@ -818,7 +827,7 @@ const file_admission_proto_rawDesc = "" +
 	"live_edges\x18\x16 \x03(\v2\x12.steer.RegionEdgesR\tliveEdges\"=\n" +
 	"\vRegionEdges\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x16\n" +
-	"\x06clocks\x18\x02 \x03(\rR\x06clocks\"\xbb\x02\n" +
+	"\x06clocks\x18\x02 \x03(\rR\x06clocks\"\xec\x03\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
@@ -833,7 +842,11 @@ const file_admission_proto_rawDesc = "" +
 	"isDraining\x12\x14\n" +
 	"\x05clock\x18\x14 \x01(\rR\x05clock\x12'\n" +
 	"\x0fobserved_clocks\x18\x15 \x03(\rR\x0eobservedClocks\x12)\n" +
-	"\x10renewed_sessions\x18G \x03(\x06R\x0frenewedSessionsJ\x04\b\x04\x10\x05J\x04\b\a\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10GB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"\x10renewed_sessions\x18G \x03(\x06R\x0frenewedSessions\x12e\n" +
+	"\x18groups_complete_until_ms\x18H \x03(\v2,.steer.EdgeHealth.GroupsCompleteUntilMsEntryR\x15groupsCompleteUntilMs\x1aH\n" +
+	"\x1aGroupsCompleteUntilMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10GB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_admission_proto_rawDescOnce sync.Once
@@ -847,7 +860,7 @@ func file_admission_proto_rawDescGZIP() []byte {
 	return file_admission_proto_rawDescData
 }
 
-var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_admission_proto_goTypes = []any{
 	(*TokenRequest)(nil),   // 0: steer.TokenRequest
 	(*AgentProcess)(nil),   // 1: steer.AgentProcess
@@ -856,22 +869,24 @@ var file_admission_proto_goTypes = []any{
 	(*TokenGrants)(nil),    // 4: steer.TokenGrants
 	(*RegionEdges)(nil),    // 5: steer.RegionEdges
 	(*EdgeHealth)(nil),     // 6: steer.EdgeHealth
-	(*PopObservation)(nil), // 7: steer.PopObservation
-	(*PopSignal)(nil),      // 8: steer.PopSignal
+	nil,                    // 7: steer.EdgeHealth.GroupsCompleteUntilMsEntry
+	(*PopObservation)(nil), // 8: steer.PopObservation
+	(*PopSignal)(nil),      // 9: steer.PopSignal
 }
 var file_admission_proto_depIdxs = []int32{
-	7, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
+	8, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
 	0, // 1: steer.TokenRequests.requests:type_name -> steer.TokenRequest
 	1, // 2: steer.TokenRequests.reached_agents:type_name -> steer.AgentProcess
-	8, // 3: steer.TokenGrant.signal:type_name -> steer.PopSignal
+	9, // 3: steer.TokenGrant.signal:type_name -> steer.PopSignal
 	3, // 4: steer.TokenGrants.grants:type_name -> steer.TokenGrant
 	1, // 5: steer.TokenGrants.newest_peers:type_name -> steer.AgentProcess
 	5, // 6: steer.TokenGrants.live_edges:type_name -> steer.RegionEdges
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 7: steer.EdgeHealth.groups_complete_until_ms:type_name -> steer.EdgeHealth.GroupsCompleteUntilMsEntry
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_admission_proto_init() }
@@ -886,7 +901,7 @@ func file_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admission_proto_rawDesc), len(file_admission_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

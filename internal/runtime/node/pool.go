@@ -35,6 +35,8 @@ type poolState struct {
 	isAwaitingOrders bool
 	// healthiest is used on a relay, and is keyed by the pool.
 	healthiest map[topology.NodeID]memberHealth
+	// groupProgress is used on a relay. It has the furthest of the members' recent EdgeHealth.GroupsCompleteUntilMs.
+	groupProgress map[uint32]shardProgress
 	// memberDeletedAt is when the node last forgot a member.
 	memberDeletedAt clock.Millis
 }
@@ -43,6 +45,11 @@ type memberHealth struct {
 	member     topology.NodeID
 	health     *message.EdgeHealth
 	receivedAt clock.Millis
+}
+
+type shardProgress struct {
+	completeUntilMs int64
+	receivedAt      clock.Millis
 }
 
 // HasCurrentOrders reports whether the node may serve players. A member starts with nothing but a deployment file, so it may
@@ -84,10 +91,27 @@ func (n *Node) relayHealth(member topology.NodeID, header *message.LinkHeader, h
 		best.health.Clock, best.health.ObservedClocks, best.health.RenewedSessions = 0, nil, nil
 		n.healthiest[member.GetEntry()] = best
 	}
-	n.Send(member, best.health)
+	reply := proto.CloneOf(best.health)
+	reply.GroupsCompleteUntilMs = n.mergeGroupProgress(health.GroupsCompleteUntilMs)
+	n.Send(member, reply)
 	if header.GetFreezeRank() < n.links.FreezeRank {
 		n.Send(member, n.freeze)
 	}
+}
+
+// mergeGroupProgress returns the furthest progress of each shard of own, since each member may lack another shard's leader.
+func (n *Node) mergeGroupProgress(own map[uint32]int64) map[uint32]int64 {
+	if n.groupProgress == nil {
+		n.groupProgress = map[uint32]shardProgress{}
+	}
+	merged := make(map[uint32]int64, len(own))
+	for shard, completeUntilMs := range own {
+		if known := n.groupProgress[shard]; completeUntilMs >= known.completeUntilMs || n.now-known.receivedAt > healthLifetime {
+			n.groupProgress[shard] = shardProgress{completeUntilMs, n.now}
+		}
+		merged[shard] = n.groupProgress[shard].completeUntilMs
+	}
+	return merged
 }
 
 func (n *Node) listMembers() []link.PeerState { return n.links.ListPeers(topology.NodeID.IsMember) }
