@@ -127,7 +127,7 @@ func (s fileSource) download() (string, error) {
 	defer response.Body.Close()
 	name := response.Request.URL.Redacted()
 	if response.StatusCode == http.StatusNotFound {
-		return "", fmt.Errorf("%w: GET %s: 404", errMissing, name)
+		return "", fmt.Errorf("%w: GET %s: 404", errNotShared, name)
 	} else if response.StatusCode != http.StatusOK {
 		return "", fmt.Errorf("GET %s: %d %s", name, response.StatusCode, http.StatusText(response.StatusCode))
 	}

@@ -21,13 +21,13 @@ const (
 	playlistLifetime  = 100 * time.Millisecond
 	streamMapLifetime = 2 * time.Second
 	// idleTimeout is the time without a request after which a file, an index or a listing is dropped.
-	idleTimeout = time.Minute
+	idleTimeout            = time.Minute
+	maxUnexpectedReadCount = 32
 )
 
 var (
 	// errNotShared marks a playlist that the CDN must take from the packager.
 	errNotShared = errors.New("no shared playlist")
-	errMissing   = fmt.Errorf("%w: the packager lacks the file", errNotShared)
 	// errNotInStreamMap is no fault: an interstitial's playlist, for example, is in no map.
 	errNotInStreamMap = fmt.Errorf("%w: the path is in no stream map", errNotShared)
 	// errReading means that a playlist could list other URLs than another server's, or than this one's next.
@@ -74,8 +74,8 @@ type packager struct {
 	files    cache[string, remoteFile]
 	segments cache[string, segmentIndex]
 	// sizeRequests is the semaphore of the requests for segments' sizes.
-	sizeRequests    chan struct{}
-	queuedSizeCount atomic.Int64
+	sizeRequests                         chan struct{}
+	queuedSizeCount, unexpectedReadCount atomic.Int64
 
 	routesMutex sync.Mutex
 	// routes is the index of streamMaps.
@@ -89,6 +89,20 @@ func buildFileURL(origin, path string) string {
 
 func (p *packager) buildPlaylistSource(origin, path string) fileSource {
 	return fileSource{client: &p.client, url: buildFileURL(origin, path), lifetime: playlistLifetime, refreshDuration: refreshDuration, validate: validatePlaylist}
+}
+
+// readUnexpectedFile reads a numbered manifest that may be of an earlier ladder. A viewer can request any number, so nothing is kept, few
+// requests run at once, and a failure is no fault.
+func (p *packager) readUnexpectedFile(source fileSource) (string, error) {
+	defer p.unexpectedReadCount.Add(-1)
+	if p.unexpectedReadCount.Add(1) > maxUnexpectedReadCount {
+		return "", errNotInStreamMap
+	}
+	text, err := source.download()
+	if err != nil {
+		return "", errNotInStreamMap
+	}
+	return text, nil
 }
 
 // validatePlaylist refuses an error page, and a file that the packager has emptied in order to write it.

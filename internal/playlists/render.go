@@ -95,9 +95,10 @@ func (r *rendering) buildSource(path string) fileSource {
 	return r.packager.buildPlaylistSource(r.topology.Deployment.SharedPlaylists.Origin, path)
 }
 
-// readFile normalizes a media playlist.
-func (r *rendering) readFile(path string, file *remoteFile, source fileSource) fileVersion {
-	version := file.read(source, r.startedAt.Add(recentTimeout), r.getDeadline())
+// readPlaylist normalizes a media playlist.
+func (r *rendering) readPlaylist(path string) fileVersion {
+	source := r.buildSource(path)
+	version := r.packager.files.open(source.url).read(source, r.startedAt.Add(recentTimeout), r.getDeadline())
 	if strings.Contains(version.text, hls.TargetDurationTag) {
 		version.text = r.playlist.NormalizePlaylist(path, version.text)
 	}
@@ -106,22 +107,14 @@ func (r *rendering) readFile(path string, file *remoteFile, source fileSource) f
 
 // readRequestedPlaylist returns the last good version while that is recent.
 func (r *rendering) readRequestedPlaylist() (string, error) {
-	source, file := r.buildSource(r.path), &remoteFile{}
-	// A viewer can put any number into the path of a numbered manifest. One of an earlier ladder may exist, but nothing is kept for it.
-	isExpected := r.hasExpectedNumbers()
-	if isExpected {
-		file = r.packager.files.open(source.url)
-	} else {
-		source.refreshDuration = 0
+	if !r.hasExpectedNumbers() {
+		return r.packager.readUnexpectedFile(r.buildSource(r.path))
 	}
-	switch version := r.readFile(r.path, file, source); {
-	case version.isRecent():
-		return version.text, nil
-	case !isExpected && (version.err == nil || errors.Is(version.err, errMissing)):
-		return "", errNotInStreamMap
-	default:
+	version := r.readPlaylist(r.path)
+	if !version.isRecent() {
 		return "", cmp.Or(version.err, errReading)
 	}
+	return version.text, nil
 }
 
 // hasExpectedNumbers reports whether each wildcard of the path stands for a manifest_kbps of the session API.
@@ -297,8 +290,7 @@ func (r *rendering) readLowerPlaylists(requested *hls.MediaPlaylist, ceilingsKbp
 }
 
 func (r *rendering) readLowerPlaylist(path string) lowerPlaylist {
-	source := r.buildSource(path)
-	version := r.readFile(path, r.packager.files.open(source.url), source)
+	version := r.readPlaylist(path)
 	lower := lowerPlaylist{isOutdated: !version.isRecent()}
 	lower.isPending = lower.isOutdated && (version.err == nil || time.Since(version.failingSince) < failureTimeout)
 	lower.playlist, _ = hls.ParseMediaPlaylist(path, version.text)
