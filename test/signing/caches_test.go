@@ -48,7 +48,7 @@ func TestCachesFollowALiveOrigin(t *testing.T) {
 		prefix := s.buildPrefix(session, 0)
 		expectRange := func(byteRange, expected string) {
 			t.Helper()
-			if _, _, body := c.sendRequest(http.MethodGet, prefix+"/sport/all.ts", "Range", "bytes="+byteRange, "X-HTTP-Method-Override", "DELETE"); body != expected {
+			if _, body := c.sendRequest(http.MethodGet, prefix+"/sport/all.ts", "Range", "bytes="+byteRange, "X-HTTP-Method-Override", "DELETE"); body != expected {
 				t.Errorf("cache %d: the range %s is %.40q, expected %q", index, byteRange, body, expected)
 			}
 		}

@@ -96,7 +96,7 @@ func TestConfigurationsVerifyEachScheme(t *testing.T) {
 		}
 		c.expectBody(strings.ReplaceAll(prefix, "~", "%7E")+file, "/root"+file)
 		for _, method := range []string{http.MethodPut, http.MethodPost, http.MethodDelete, "PURGE"} {
-			if status, _, _ := c.sendRequest(method, prefix+file); status != http.StatusMethodNotAllowed {
+			if status, _ := c.sendRequest(method, prefix+file); status != http.StatusMethodNotAllowed {
 				t.Errorf("%s: %s got status %d, expected 405", c.provider, method, status)
 			}
 		}

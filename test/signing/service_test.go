@@ -203,12 +203,11 @@ func (c *cdn) startServer(program string, arguments ...string) {
 
 // get returns the status 0 if there is no response. It sends target as it is.
 func (c *cdn) get(target string) (status int, body string) {
-	status, _, body = c.sendRequest(http.MethodGet, target)
-	return status, body
+	return c.sendRequest(http.MethodGet, target)
 }
 
 // sendRequest is get for any method. headers are pairs of name and value.
-func (c *cdn) sendRequest(method, target string, headers ...string) (status int, header http.Header, body string) {
+func (c *cdn) sendRequest(method, target string, headers ...string) (status int, body string) {
 	request, err := http.NewRequest(method, "http://"+c.address, nil)
 	require.NoError(c.t, err)
 	for pair := range slices.Chunk(headers, 2) {
@@ -217,10 +216,10 @@ func (c *cdn) sendRequest(method, target string, headers ...string) (status int,
 	request.URL.Opaque, request.Close = target, true
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return 0, nil, ""
+		return 0, ""
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	require.NoError(c.t, err)
-	return response.StatusCode, response.Header, string(content)
+	return response.StatusCode, string(content)
 }
