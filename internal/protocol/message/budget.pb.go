@@ -260,6 +260,8 @@ type PopUse struct {
 	FeeKbps int64 `protobuf:"varint,300,opt,name=fee_kbps,json=feeKbps,proto3" json:"fee_kbps,omitempty"`
 	// sold_rate is what the grants of all sessions permit above their floors.
 	SoldRate int64 `protobuf:"varint,3,opt,name=sold_rate,json=soldRate,proto3" json:"sold_rate,omitempty"`
+	// expiring_rate is the part of sold_rate that ends with the longest ceiling of a session that reports.
+	ExpiringRate int64 `protobuf:"varint,120,opt,name=expiring_rate,json=expiringRate,proto3" json:"expiring_rate,omitempty"`
 	// exposed_rate is what the sessions would add to their floors if their gate were removed.
 	ExposedRate int64 `protobuf:"varint,4,opt,name=exposed_rate,json=exposedRate,proto3" json:"exposed_rate,omitempty"`
 	// floor_rate and manifest_rate are the parts of those of the Audience.
@@ -323,6 +325,13 @@ func (x *PopUse) GetFeeKbps() int64 {
 func (x *PopUse) GetSoldRate() int64 {
 	if x != nil {
 		return x.SoldRate
+	}
+	return 0
+}
+
+func (x *PopUse) GetExpiringRate() int64 {
+	if x != nil {
+		return x.ExpiringRate
 	}
 	return 0
 }
@@ -653,6 +662,8 @@ type CreditRequest struct {
 	Lacking *Schedule `protobuf:"bytes,6,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	// pool_rate is the highest rate of the credit that it holds.
 	PoolRate int64 `protobuf:"varint,7,opt,name=pool_rate,json=poolRate,proto3" json:"pool_rate,omitempty"`
+	// expiring_pool_rate is the part of it that only the next ceilings can use.
+	ExpiringPoolRate int64 `protobuf:"varint,120,opt,name=expiring_pool_rate,json=expiringPoolRate,proto3" json:"expiring_pool_rate,omitempty"`
 	// audience is empty in the last request to a former supplier, which gets no reply.
 	Audience *Audience    `protobuf:"bytes,8,opt,name=audience,proto3" json:"audience,omitempty"`
 	Arrivals *ArrivalSums `protobuf:"bytes,9,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
@@ -739,6 +750,13 @@ func (x *CreditRequest) GetLacking() *Schedule {
 func (x *CreditRequest) GetPoolRate() int64 {
 	if x != nil {
 		return x.PoolRate
+	}
+	return 0
+}
+
+func (x *CreditRequest) GetExpiringPoolRate() int64 {
+	if x != nil {
+		return x.ExpiringPoolRate
 	}
 	return 0
 }
@@ -1229,7 +1247,7 @@ type Escrow struct {
 	AllocatedSeatRate int64 `protobuf:"varint,4,opt,name=allocated_seat_rate,json=allocatedSeatRate,proto3" json:"allocated_seat_rate,omitempty"`
 	// arrivals is those that the edges have been told to drop, and that the ledger has not acknowledged.
 	Arrivals *ArrivalSums `protobuf:"bytes,5,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
-	// holdings sums the edges' last requests, for a next leader that some of them do not reach. It has only sent_at_ms, pool_rate, and
+	// holdings sums the edges' last requests, for a next leader that some of them do not reach. It has only sent_at_ms, the pool, and
 	// the audience's seat_rate, edge_count and sales by PoP.
 	Holdings *CreditRequest `protobuf:"bytes,6,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	// edge_mask is a Bloom filter of the names of those edges.
@@ -1683,12 +1701,13 @@ const file_budget_proto_rawDesc = "" +
 	"\n" +
 	"edge_count\x18\x0e \x01(\x03R\tedgeCount\x12!\n" +
 	"\x04pops\x18\x0f \x03(\v2\r.steer.PopUseR\x04pops\x12,\n" +
-	"\x12passive_floor_rate\x18\x1e \x01(\x03R\x10passiveFloorRate\"\xd7\x01\n" +
+	"\x12passive_floor_rate\x18\x1e \x01(\x03R\x10passiveFloorRate\"\xfc\x01\n" +
 	"\x06PopUse\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
 	"\tused_kbps\x18\x02 \x01(\x03R\busedKbps\x12\x1a\n" +
 	"\bfee_kbps\x18\xac\x02 \x01(\x03R\afeeKbps\x12\x1b\n" +
-	"\tsold_rate\x18\x03 \x01(\x03R\bsoldRate\x12!\n" +
+	"\tsold_rate\x18\x03 \x01(\x03R\bsoldRate\x12#\n" +
+	"\rexpiring_rate\x18x \x01(\x03R\fexpiringRate\x12!\n" +
 	"\fexposed_rate\x18\x04 \x01(\x03R\vexposedRate\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x05 \x01(\x03R\tfloorRate\x12#\n" +
@@ -1722,7 +1741,7 @@ const file_budget_proto_rawDesc = "" +
 	"\n" +
 	"pace_share\x18\a \x01(\x01R\tpaceShare\x12\x18\n" +
 	"\areceipt\x18\b \x01(\fR\areceipt\x12)\n" +
-	"\x10unforecast_share\x18\t \x01(\x01R\x0funforecastShare\"\xa4\x03\n" +
+	"\x10unforecast_share\x18\t \x01(\x01R\x0funforecastShare\"\xd2\x03\n" +
 	"\rCreditRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\"\n" +
@@ -1731,7 +1750,8 @@ const file_budget_proto_rawDesc = "" +
 	"sent_at_ms\x18\x04 \x01(\x03R\bsentAtMs\x12)\n" +
 	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion\x12)\n" +
 	"\alacking\x18\x06 \x01(\v2\x0f.steer.ScheduleR\alacking\x12\x1b\n" +
-	"\tpool_rate\x18\a \x01(\x03R\bpoolRate\x12+\n" +
+	"\tpool_rate\x18\a \x01(\x03R\bpoolRate\x12,\n" +
+	"\x12expiring_pool_rate\x18x \x01(\x03R\x10expiringPoolRate\x12+\n" +
 	"\baudience\x18\b \x01(\v2\x0f.steer.AudienceR\baudience\x12.\n" +
 	"\barrivals\x18\t \x01(\v2\x12.steer.ArrivalSumsR\barrivals\x12.\n" +
 	"\x13accepted_request_ms\x18\n" +
