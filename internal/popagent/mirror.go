@@ -43,9 +43,18 @@ type mirrorSender struct {
 	claimedAt clock.Millis
 	// lostAt is when the agent lost a term, until the peer is stable again; then it is 0.
 	lostAt clock.Millis
-	// released are repeated until the peer has stored them.
+	// released are repeated until the peer has stored a mirror from after releasedAt, which has them all.
 	released     []*message.PopHandover
 	releaseCount uint64
+	releasedAt   clock.Millis
+	// unsent wait for a process that can take them. No process has had them, so they outlast a change of peerIncarnation.
+	unsent []unsentRelease
+}
+
+// unsentRelease is the state of a PoP that the agent has given up under settingsVersion.
+type unsentRelease struct {
+	state           *message.PopHandover
+	settingsVersion uint64
 }
 
 // reservation bounds the cumulative totals of one PoP while the peer may inherit the mirror of sentAt.
@@ -120,6 +129,7 @@ func (a *Agent) tickMirror(now clock.Millis, other *peer) {
 		}
 	}
 	a.probeWitness(now, other)
+	a.queueReleases(now, other)
 	isStable := s.isStable(now)
 	if isStable {
 		s.lostAt = 0
@@ -127,7 +137,7 @@ func (a *Agent) tickMirror(now clock.Millis, other *peer) {
 	for _, id := range a.listHeldPops(now, other.id) {
 		p := a.pops[id]
 		s.isDue = s.isDue || p.tokens.allowance.isShort || p.gate.allowance.isShort
-		if advertised := &p.tokens.adverts; isStable && advertised.isBridging && advertised.doubt.until == 0 {
+		if advertised := &p.tokens.adverts; isStable && advertised.isBridging && advertised.doubt.until == 0 && a.canTakeRelease(now, other) {
 			a.releasePop(now, other, id)
 		}
 	}
@@ -205,7 +215,9 @@ func (a *Agent) recordMirrorAck(now clock.Millis, from *peer, ack *message.Agent
 		}
 		s.ackedAt, s.claimedAt = sentAt, 0
 		s.reservations = slices.DeleteFunc(s.reservations, func(r reservation) bool { return r.sentAt < sentAt })
-		s.released = slices.DeleteFunc(s.released, func(state *message.PopHandover) bool { return clock.Millis(state.TakenAtMs) < sentAt })
+		if sentAt > s.releasedAt {
+			s.released = nil
+		}
 		a.updateAllowances()
 	case ack.Incarnation != s.peerIncarnation && len(s.reservations) == 0 && (now-s.ackedAt > ackTimeout || s.isPeerStopping):
 		// The former process may have taken the releases.
@@ -249,18 +261,39 @@ func (p *popState) abandon(now clock.Millis) {
 	}
 }
 
-// releasePop gives pop to the process that acknowledges the mirrors to other, if it can take it. That needs no witness.
+// canTakeRelease reports whether a process of other acknowledges the mirrors, and would inherit from them.
+func (a *Agent) canTakeRelease(now clock.Millis, other *peer) bool {
+	return now-other.outgoing.ackedAt <= mirrorLifetime && !other.outgoing.isPeerStopping && other.settingsVersion == a.env.Settings.Version
+}
+
+// releasePop gives pop up, unless other may have inherited it. Its state goes to the first process of other that can take it, which
+// needs no witness.
 func (a *Agent) releasePop(now clock.Millis, other *peer, pop topology.PopID) {
-	s := &other.outgoing
-	p := a.pops[pop]
-	if now-s.ackedAt > mirrorLifetime || s.isPeerStopping || other.settingsVersion != a.env.Settings.Version || a.hasLapsed(now, pop) {
+	if a.hasLapsed(now, pop) {
 		return
 	}
+	p := a.pops[pop]
 	outstanding := p.tokens.accounts.getSums(now).outstanding
 	state := p.encode(now, pop, now, admissionTotals{tokens: outstanding})
 	state.Market = p.market.Encode()
-	s.released, s.releaseCount, s.isDue = append(s.released, state), s.releaseCount+1, true
+	other.outgoing.unsent = append(other.outgoing.unsent, unsentRelease{state, a.env.Settings.Version})
 	p.abandon(now)
+	a.queueReleases(now, other)
+}
+
+// queueReleases adds the unsent releases to the next mirror, once other can take them.
+func (a *Agent) queueReleases(now clock.Millis, other *peer) {
+	s := &other.outgoing
+	s.unsent = slices.DeleteFunc(s.unsent, func(release unsentRelease) bool {
+		return release.settingsVersion != a.env.Settings.Version || now-clock.Millis(release.state.TakenAtMs) > maxInheritanceAge
+	})
+	if !a.canTakeRelease(now, other) {
+		return
+	}
+	for _, release := range s.unsent {
+		s.released, s.releaseCount, s.releasedAt, s.isDue = append(s.released, release.state), s.releaseCount+1, now, true
+	}
+	s.unsent = nil
 }
 
 // HandOver stops admission for good, and releases each PoP to its other agent.
@@ -271,7 +304,9 @@ func (a *Agent) HandOver(now clock.Millis) (isDone bool) {
 	isDone = true
 	for _, other := range a.peers {
 		for _, id := range a.listHeldPops(now, other.id) {
-			a.releasePop(now, other, id)
+			if a.canTakeRelease(now, other) {
+				a.releasePop(now, other, id)
+			}
 			isDone = false
 		}
 		if len(other.outgoing.released) > 0 {

@@ -166,6 +166,28 @@ func TestPrimaryTakesItsPopBackOnlyFromADeadHeir(t *testing.T) {
 	}
 }
 
+func TestRestartedPrimaryInheritsAlthoughItsPopReturnsFirst(t *testing.T) {
+	for _, kind := range []advertKind{periodicAdverts, offeredAdverts} {
+		c := newAgentCluster(kind, 1)
+		c.run(40 * clock.Second)
+		c.current[primaryIndex].isDead = true
+		c.run(12 * clock.Second)
+		// The PoP reaches the new process before the standby does.
+		c.isolate(primaryIndex, true, true)
+		c.startAgent(primaryIndex)
+		c.run(1500)
+		c.isolate(primaryIndex, false, false)
+		c.run(2 * clock.Second)
+		c.demand = c.headroom
+		returnedAt := c.now
+		c.run(20 * clock.Second)
+		c.requireHeadroomKept(t, string(kind))
+		if count := c.countArrivals(returnedAt, 6*clock.Second); count < c.headroom/2 {
+			t.Errorf("%s: %d arrivals in 6 s, expected at least half of %d", kind, count, c.headroom)
+		}
+	}
+}
+
 func TestHeirKeepsToACutThatWasAcknowledgedAfterTheLastMirror(t *testing.T) {
 	for _, isCutLost := range []bool{false, true} {
 		c := newAgentCluster(offeredAdverts, 1)
