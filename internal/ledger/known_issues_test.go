@@ -126,20 +126,3 @@ func TestBitrateRecoversFromEdgeFaultsWithAnUnmeteredPop(t *testing.T) {
 	w.requireWithinCap()
 	require.ExpectedFailure(t, "edge_faults_with_unmetered_pop", `30 s is \d{3}\.`, checkRange("bitrate of the last 30 s", w.computeMeanKbps(330, 360), 1000, topKbps))
 }
-
-// Every PoP has a correct meter. Without the restore, the spend ratio is 0.95.
-func TestWindowOfARestoreSpendsItsCap(t *testing.T) {
-	w := newWorld(t, newFieldOptions(10*time.Minute, 1600))
-	restored := w.ledgers[0]
-	w.runUntil(100)
-	backupDisk := restored.disk.CopyAfterPowerLoss(0)
-	w.runUntil(240)
-	w.stopLedger(restored)
-	restored.disk = backupDisk
-	w.startLedger(restored)
-	w.runUntil(260)
-	require.NoError(t, w.proposeResume(restored.core))
-	w.runUntil(600)
-	w.requireWithinCap()
-	require.ExpectedFailure(t, "restore_overcounts_spend", `spend ratio is 0\.`, checkRange("spend ratio", w.computeSpendRatio(0), 0.85, 1))
-}

@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -28,31 +29,22 @@ const (
 func (m *meter) recordLogs(now clock.Millis, logs *linesample.Set) {
 	t := m.model.Topology
 	totals := logs.SumBytes()
+	m.logs, m.loggedBytes = logs, totals
 	for _, key := range slices.SortedFunc(maps.Keys(totals), func(a, b linesample.Key) int {
 		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Pop, b.Pop))
 	}) {
 		isOpen := key.Window <= t.Windows.WindowAt(now+clock.MaxSkew) && !m.isClosedToLogs(key.Window)
-		var counted *message.PopSpend
-		if index, found := searchWindows(m.windows, key.Window); found {
-			counted = findPopSpend(m.windows[index], key.Pop)
-		}
-		if byteCount := totals[key]; byteCount > counted.GetLoggedBytes() && int(key.Pop) < len(t.Pops) && isOpen {
-			var requestCount int64
-			fee := m.terms.findHighestFee(key.Pop, t.Windows.StartOf(key.Window), t.Windows.StartOf(key.Window+1))
-			if fee > 0 {
-				requestCount = max(logs.CountLines(key), counted.GetLoggedRequests())
-			}
-			micros := int64(m.computeLoggedCost(logs, key, byteCount) + fee.CostOf(requestCount))
-			added := &message.PopSpend{Pop: uint32(key.Pop), LoggedBytes: byteCount - counted.GetLoggedBytes(), LoggedMicros: micros - counted.GetLoggedMicros()}
-			added.LoggedRequests = requestCount - counted.GetLoggedRequests()
+		counted := findPopSpend(m.findWindow(key.Window), key.Pop)
+		if totals[key] > counted.GetLoggedBytes() && int(key.Pop) < len(t.Pops) && isOpen {
+			added := m.sumLogsUntil(key, spending.Forever)
+			added.LoggedBytes, added.LoggedMicros = added.LoggedBytes-counted.GetLoggedBytes(), added.LoggedMicros-counted.GetLoggedMicros()
+			added.LoggedRequests = max(0, added.LoggedRequests-counted.GetLoggedRequests())
 			if m.findLogDelay(key.Pop) != 0 {
-				added.MeteredRequests = max(0, requestCount-counted.GetMeteredRequests())
-				m.pops[key.Pop].loggedRequests += added.LoggedRequests
-				added.MeteredBytes, added.MeteredMicros = max(0, byteCount-counted.GetMeteredBytes()), max(0, micros-counted.GetMeteredMicros())
-				m.openWindow(key.Window).BoundMicros += added.MeteredMicros
 				m.pops[key.Pop].loggedBytes += added.LoggedBytes
+				m.pops[key.Pop].loggedRequests += added.LoggedRequests
 			}
 			m.addPopSpend(key.Window, added)
+			m.fillGaps(key)
 		}
 	}
 	for id := range topology.PopID(len(m.pops)) {
@@ -104,31 +96,46 @@ func (m *meter) readLog(id topology.PopID, completeUntil clock.Millis, logs *lin
 	}
 }
 
-// computeLoggedCost returns the cost of the byteCount that logs has for key, at the prices of the lines' times.
-func (m *meter) computeLoggedCost(logs *linesample.Set, key linesample.Key, byteCount int64) (cost money.Micros) {
-	start := m.model.Topology.Windows.StartOf(key.Window)
-	first, end := m.terms.findRange(start, m.model.Topology.Windows.StartOf(key.Window+1))
-	var pricedBytes int64
-	for index := first + 1; index < end; index++ {
-		if price := m.terms.getPrice(index-1, key.Pop); price != m.terms.getPrice(index, key.Pop) {
-			earlierBytes := int64(float64(byteCount) * logs.EstimateShareBefore(key, m.terms[index].from-start))
-			cost += computeCost(price, pricedBytes, earlierBytes)
-			pricedBytes = earlierBytes
-		}
+// sumLogsUntil returns the logged fields for the lines of key up to instant, at the prices of their times.
+func (m *meter) sumLogsUntil(key linesample.Key, instant clock.Millis) *message.PopSpend {
+	start, end := m.model.Topology.Windows.StartOf(key.Window), m.model.Topology.Windows.StartOf(key.Window+1)
+	sum, byteCount := &message.PopSpend{Pop: uint32(key.Pop)}, m.loggedBytes[key]
+	if byteCount == 0 || instant <= start {
+		return sum
 	}
-	return cost + computeCost(m.terms.getPrice(end-1, key.Pop), pricedBytes, byteCount)
+	// A log reading has the time of its newest line.
+	until := min(instant, end-1) + 1
+	for from := start; from < until; {
+		price, priceUntil := m.findPricePeriod(key.Pop, from)
+		from = min(until, priceUntil)
+		pricedBytes := sum.LoggedBytes
+		if sum.LoggedBytes = byteCount; from < end {
+			sum.LoggedBytes = int64(float64(byteCount) * m.logs.EstimateShareBefore(key, from-start))
+		}
+		sum.LoggedMicros += int64(computeCost(price, pricedBytes, sum.LoggedBytes))
+	}
+	if fee := m.terms.findHighestFee(key.Pop, start, end); fee > 0 {
+		sum.LoggedRequests = int64(math.Round(float64(m.logs.CountLines(key)) * float64(sum.LoggedBytes) / float64(byteCount)))
+		sum.LoggedMicros += int64(fee.CostOf(sum.LoggedRequests))
+	}
+	return sum
+}
+
+// findPricePeriod returns the price of id at instant, and the time of its next change.
+func (m *meter) findPricePeriod(id topology.PopID, instant clock.Millis) (price money.Price, until clock.Millis) {
+	price, until = m.terms.findPriceAt(id, instant)
+	for until != spending.Forever {
+		next, nextUntil := m.terms.findPriceAt(id, until)
+		if next != price {
+			break
+		}
+		until = nextUntil
+	}
+	return price, until
 }
 
 func (m *meter) isClosedToLogs(window topology.BudgetWindow) bool {
 	return window < m.firstOpenLogWindow
-}
-
-// findPopSpend returns nil if spend has no entry for pop.
-func findPopSpend(spend *message.WindowSpend, pop topology.PopID) *message.PopSpend {
-	if index := slices.IndexFunc(spend.DeclaredPops, func(entry *message.PopSpend) bool { return entry.Pop == uint32(pop) }); index >= 0 {
-		return spend.DeclaredPops[index]
-	}
-	return nil
 }
 
 // addPopSpend adds what a meter or the logs show to the spend of window. The two overlap, so a PoP counts with the higher.
@@ -152,15 +159,10 @@ func (m *meter) addPopSpend(window topology.BudgetWindow, added *message.PopSpen
 		}
 	}
 	addRequests(added.MeteredRequests)
-	if pop.IsDeclared || added.LoggedBytes > 0 {
-		if m.isClosedToLogs(window) {
-			return
-		}
-		total := findPopSpend(spend, topology.PopID(added.Pop))
-		if total == nil {
-			total = &message.PopSpend{Pop: added.Pop}
-			spend.DeclaredPops = append(spend.DeclaredPops, total)
-		}
+	if pop.IsDeclared && m.isClosedToLogs(window) {
+		return
+	}
+	if total := m.openPopSpend(window, topology.PopID(added.Pop)); total != nil {
 		previousBytes, previousMicros := selectHigherSpend(total)
 		previousRequests := selectRequestCount(total)
 		total.MeteredRequests += added.MeteredRequests
@@ -193,33 +195,6 @@ func selectRequestCount(total *message.PopSpend) int64 {
 		return total.LoggedRequests
 	}
 	return total.MeteredRequests
-}
-
-// computeLoggedSpend returns the spend of window that the logs show beyond the meters, and its part that charges already stand for.
-func (m *meter) computeLoggedSpend(window topology.BudgetWindow) (logged, charged money.Fractional) {
-	index, found := searchWindows(m.windows, window)
-	if !found || len(m.windows[index].LoggedMicros) == 0 {
-		return 0, 0
-	}
-	spend := m.windows[index]
-	start := m.model.Topology.Windows.StartOf(window)
-	logged = money.Fractional(sumElements(listMaxima(spend.ProviderMicros, spend.LoggedMicros)) - sumElements(spend.ProviderMicros))
-	// unassigned is the logs that a state without declared_pops has recorded. The charges of any PoP may stand for them.
-	unassigned := logged
-	var otherCharges money.Fractional
-	for id := range m.pops {
-		pop := &m.pops[id]
-		var excess money.Fractional
-		if total := findPopSpend(spend, topology.PopID(id)); total != nil {
-			_, micros := selectHigherSpend(total)
-			excess = money.Fractional(micros - total.MeteredMicros)
-		}
-		charges := m.sumUnmetered(pop.charges, start, pop.getMeteredAt())
-		charged += min(excess, charges)
-		otherCharges += max(0, charges-excess)
-		unassigned -= excess
-	}
-	return logged, min(logged, charged+min(max(0, unassigned), otherCharges)+m.sumUnattributed(start))
 }
 
 func sumElements(values []int64) (sum int64) {

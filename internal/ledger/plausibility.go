@@ -14,6 +14,8 @@ import (
 const (
 	// plausibilityMargin is the factor by which an increment may exceed the charges, or the PoP's capacity.
 	plausibilityMargin = 2
+	// maxCapacityKbps exceeds the capacity of any PoP. It keeps the sums of the bytes from overflowing.
+	maxCapacityKbps = 1e11
 	// maxCounterDelay is how many minutes' worth of bytes a counter that is updated in batches may add at once.
 	maxCounterDelay = 5 * clock.Minute
 	// doubtfulMeterMemory is how long status reports a doubtful reading.
@@ -102,7 +104,10 @@ func couldHaveSent(previous, next *message.MeterReading, byteCount int64, extraT
 	capacityKbps := max(previous.CapacityKbps, next.CapacityKbps)
 	elapsed := clock.Millis(next.MeteredAtMs-previous.MeteredAtMs) + extraTime
 	isCapacityUnknown := capacityKbps == 0
-	return byteCount >= 0 && (isCapacityUnknown || float64(byteCount) <= computeMaxBytes(capacityKbps, elapsed))
+	if isCapacityUnknown || capacityKbps > maxCapacityKbps {
+		capacityKbps = maxCapacityKbps
+	}
+	return byteCount >= 0 && float64(byteCount) <= computeMaxBytes(capacityKbps, elapsed)
 }
 
 func computeMaxBytes(capacityKbps int64, duration clock.Millis) float64 {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -43,13 +42,17 @@ func (m *meter) applyReadings(id topology.PopID) {
 		isNewCounter := previous == nil || m.isNewCounter(id, previous, next)
 		isStalled := !isNewCounter && next.CumulativeBytes == previous.CumulativeBytes
 		isLongStraddle := !isStalled && until-from > maxStraddle && windows.WindowAt(from) != windows.WindowAt(until-1)
-		if (isNewCounter || isLongStraddle) && until > m.checkpoint {
+		if (isNewCounter || isLongStraddle || !isStalled && pop.getRisenAt() < m.resumedAt) && until > m.checkpoint {
 			// The charges must cover the whole increment.
 			break
 		}
 		switch {
 		case isStalled:
 			m.extendStall(id, until)
+			if window := windows.WindowAt(from); next.MeterEpoch == logEpoch && pop.stuckFrom == 0 && findPopSpend(m.findWindow(window), id) != nil {
+				// No charges stand in for the lines that are later than log_delay.
+				m.recordGap(m.beginGap(id, from, min(until, windows.StartOf(window+1))), false)
+			}
 			if next.CumulativeRequests != previous.CumulativeRequests {
 				// The requests count with the next rise.
 				next = proto.CloneOf(next)
@@ -57,15 +60,21 @@ func (m *meter) applyReadings(id topology.PopID) {
 			}
 		case isNewCounter:
 			isRestart := previous != nil && hasRestarted(previous, next) && previous.MeterEpoch != logEpoch && next.MeterEpoch != logEpoch
+			gap := m.beginGap(id, from, until)
 			pop.readings, pop.stalledSince, pop.stuckFrom = nil, 0, 0
 			m.applyReset(id, from, next, isRestart)
+			m.recordGap(gap, true)
 		default:
 			cost := m.computeHighestCost(id, from, until, previous, next)
-			m.recordShortfall(id, from, until, cost)
+			gap := m.beginGap(id, pop.getRisenAt(), until)
+			hasOmittedBytes := m.recordShortfall(id, from, until, cost)
 			m.measureOffset(id, from, until, cost)
 			if next.MeterEpoch != logEpoch {
 				m.recordIncrementSpend(id, previous, next)
 				m.applyIncrement(id, from, until, cost, isLongStraddle)
+			}
+			if hasOmittedBytes || next.MeterEpoch == logEpoch {
+				m.recordGap(gap, false)
 			}
 			pop.endStall()
 		}
@@ -83,7 +92,7 @@ func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.M
 	until := clock.Millis(next.MeteredAtMs)
 	estimated := m.finalizeEstimates(id, from, until, math.MaxInt64)
 	if from > m.getWindowStart() {
-		m.openWindow(m.model.Topology.Windows.WindowAt(m.checkpoint)).BoundMicros += int64(m.pops[id].shortfall)
+		m.addBound(m.model.Topology.Windows.WindowAt(m.checkpoint), id, m.pops[id].shortfall)
 	}
 	m.pops[id].shortfall = 0
 	switch {
@@ -98,7 +107,10 @@ func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.M
 		// Once the PoP's capacity has confirmed it, the new counter also shows what no edge was charged for.
 		window := m.model.Topology.Windows.WindowAt(m.checkpoint)
 		if next.CapacityKbps != 0 && from >= m.model.Topology.Windows.StartOf(window) {
-			m.openWindow(window).BoundMicros += int64(max(cost-estimated, 0))
+			if from < m.resumedAt {
+				m.replaceUnattributed(window, cost-estimated)
+			}
+			m.addBound(window, id, max(cost-estimated, 0))
 		}
 	default:
 		m.pops[id].implausibleAt = m.checkpoint
@@ -109,7 +121,7 @@ func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.M
 // are sold for it, so its readings then count as missing.
 func (m *meter) extendStall(id topology.PopID, instant clock.Millis) {
 	pop := &m.pops[id]
-	pop.stalledSince = cmp.Or(pop.stalledSince, pop.getReadAt())
+	pop.stalledSince = pop.getRisenAt()
 	m.recordAgreement(id, instant, pop.usage.usedKbps == 0)
 	if pop.charges.sumOverlapping(max(pop.getMeteredAt(), m.getWindowStart()-m.getLookback()), instant) > 0 {
 		pop.stuckFrom = pop.getMeteredAt()
@@ -125,14 +137,31 @@ func (m *meter) applyIncrement(id topology.PopID, from, until clock.Millis, cost
 	if isLongStraddle {
 		// The bytes that no charge explains may be those of the later window.
 		unexplained := cost - pop.charges.sumOverlapping(from-m.getLookback(), m.getWindowStart()).RoundUp()
-		if added := m.finalizeEstimates(id, from, until, cost); until > m.getWindowStart() {
-			m.openWindow(windows.WindowAt(m.checkpoint)).BoundMicros += int64(max(0, unexplained-added))
+		isRebuilt := pop.getRisenAt() < m.resumedAt && m.resumedAt-spending.Guard >= m.getWindowStart()
+		if added := m.finalizeEstimates(id, from, until, cost); until > m.getWindowStart() && !isRebuilt {
+			m.addBound(windows.WindowAt(m.checkpoint), id, max(0, unexplained-added))
 		}
 	} else {
 		for window := windows.WindowAt(from); window <= windows.WindowAt(until-1); window++ {
-			m.openWindow(window).BoundMicros += int64(cost)
+			if pop.getRisenAt() < m.resumedAt {
+				m.replaceUnattributed(window, cost-m.boundCostSinceResume(id, until))
+			}
+			m.addBound(window, id, cost)
 		}
 	}
+}
+
+// boundCostSinceResume returns the most that id has spent from the last resume to until.
+func (m *meter) boundCostSinceResume(id topology.PopID, until clock.Millis) money.Micros {
+	if until <= m.resumedAt {
+		return 0
+	}
+	var total money.Fractional
+	for _, charges := range []estimates{m.pops[id].charges, m.unattributed} {
+		// The last charges stand for the tokens, of which the resume has none.
+		total += charges.sumOverlapping(m.resumedAt, until) + charges.interpolate(until-m.getLookback(), until)
+	}
+	return total.RoundUp()
 }
 
 // endStall precedes a reading that rises. The rate of its increment counts from the start of the stall.
@@ -147,7 +176,7 @@ func (p *popMeter) endStall() {
 
 // recordShortfall compares an increment of id, which has cost in [from, until), with the players. If it is far below their use and ends
 // a stall, the counter has omitted the bytes of that time, whose use is then final.
-func (m *meter) recordShortfall(id topology.PopID, from, until clock.Millis, cost money.Micros) {
+func (m *meter) recordShortfall(id topology.PopID, from, until clock.Millis, cost money.Micros) (hasOmittedBytes bool) {
 	pop := &m.pops[id]
 	earlier := pop.shortfall
 	pop.shortfall = 0
@@ -162,19 +191,20 @@ func (m *meter) recordShortfall(id topology.PopID, from, until clock.Millis, cos
 	measured := pop.charges.sumFields(measuredFrom, from).modeled.RateOver(from - measuredFrom).FractionalCostOver(until - comparedFrom)
 	unseen := money.Rate(min(0, pop.usage.offsetRate-pop.usage.shiftedRate)).FractionalCostOver(until - comparedFrom)
 	if until-comparedFrom <= 2*ratePeriod || money.Fractional(cost) >= minUseShare*(expected.used+max(0, min(expected.modeled, measured)+unseen)) {
-		return
+		return false
 	}
 	pop.implausibleAt = m.checkpoint
 	start := m.getWindowStart()
 	shortfall := max(0, pop.charges.sumFields(max(from, start)-m.getLookback(), until).used.RoundUp()-cost)
 	if pop.stuckFrom == 0 {
 		pop.shortfall = shortfall
-		return
+		return false
 	}
 	if from > start {
 		shortfall += earlier
 	}
-	m.openWindow(m.model.Topology.Windows.WindowAt(start)).BoundMicros += int64(shortfall)
+	m.addBound(m.model.Topology.Windows.WindowAt(start), id, shortfall)
+	return true
 }
 
 // findIncrementStart returns the time from which the bytes up to next were most likely sent. That is the start of a stall only
@@ -207,13 +237,17 @@ func (m *meter) finalizeEstimates(id topology.PopID, from, until clock.Millis, m
 	}
 	from = max(from, windows.StartOf(window)) - m.getLookback()
 	until += spending.Guard
-	estimated := m.pops[id].charges.sumOverlapping(from, until) + m.unattributed.sumOverlapping(from, until)
-	m.openWindow(window).BoundMicros += int64(min(estimated.RoundUp(), maxCost))
-	if estimated.RoundUp() < maxCost {
-		m.pops[id].charges.clearCosts(from, until)
-		m.unattributed.clearCosts(from, until)
+	charged := m.pops[id].charges.sumOverlapping(from, until)
+	estimated := (charged + m.unattributed.sumOverlapping(from, until)).RoundUp()
+	if estimated >= maxCost {
+		m.addBound(window, id, maxCost)
+		return maxCost
 	}
-	return min(estimated.RoundUp(), maxCost)
+	m.addBound(window, id, charged.RoundUp())
+	m.addUnattributed(window, estimated-charged.RoundUp())
+	m.pops[id].charges.clearCosts(from, until)
+	m.unattributed.clearCosts(from, until)
+	return estimated
 }
 
 // recordBaseline keeps baseline if it is the earliest one after the last applied reading.

@@ -855,8 +855,6 @@ type PopMeter struct {
 	ShortfallMicros int64 `protobuf:"varint,23,opt,name=shortfall_micros,json=shortfallMicros,proto3" json:"shortfall_micros,omitempty"`
 	// logged_bytes is the counter of a PoP whose log is its meter.
 	LoggedBytes int64 `protobuf:"varint,24,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
-	// log_start_ms is the time from which the log is the meter.
-	LogStartMs int64 `protobuf:"varint,25,opt,name=log_start_ms,json=logStartMs,proto3" json:"log_start_ms,omitempty"`
 	// logged_requests is the lines of logged_bytes that had a fee.
 	LoggedRequests int64 `protobuf:"varint,300,opt,name=logged_requests,json=loggedRequests,proto3" json:"logged_requests,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -994,13 +992,6 @@ func (x *PopMeter) GetShortfallMicros() int64 {
 func (x *PopMeter) GetLoggedBytes() int64 {
 	if x != nil {
 		return x.LoggedBytes
-	}
-	return 0
-}
-
-func (x *PopMeter) GetLogStartMs() int64 {
-	if x != nil {
-		return x.LogStartMs
 	}
 	return 0
 }
@@ -1633,12 +1624,10 @@ type PopSpend struct {
 	LoggedRequests  int64 `protobuf:"varint,301,opt,name=logged_requests,json=loggedRequests,proto3" json:"logged_requests,omitempty"`
 	// bound_micros is the PoP's part of WindowSpend.bound_micros. Earlier releases lack it.
 	BoundMicros int64 `protobuf:"varint,6,opt,name=bound_micros,json=boundMicros,proto3" json:"bound_micros,omitempty"`
-	// The log_metered fields are the part of the metered ones that the lines since PopMeter.log_start_ms have added.
-	LogMeteredBytes    int64 `protobuf:"varint,7,opt,name=log_metered_bytes,json=logMeteredBytes,proto3" json:"log_metered_bytes,omitempty"`
-	LogMeteredMicros   int64 `protobuf:"varint,8,opt,name=log_metered_micros,json=logMeteredMicros,proto3" json:"log_metered_micros,omitempty"`
-	LogMeteredRequests int64 `protobuf:"varint,302,opt,name=log_metered_requests,json=logMeteredRequests,proto3" json:"log_metered_requests,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// gaps is in ascending order. The metered fields include theirs.
+	Gaps          []*CounterGap `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PopSpend) Reset() {
@@ -1727,25 +1716,106 @@ func (x *PopSpend) GetBoundMicros() int64 {
 	return 0
 }
 
-func (x *PopSpend) GetLogMeteredBytes() int64 {
+func (x *PopSpend) GetGaps() []*CounterGap {
 	if x != nil {
-		return x.LogMeteredBytes
+		return x.Gaps
+	}
+	return nil
+}
+
+// CounterGap is an interval whose bytes a PoP's counter may lack, so its log lines count.
+type CounterGap struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	FromMs  int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	UntilMs int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// These are the interval's part of the fields of PopSpend.
+	MeteredBytes    int64 `protobuf:"varint,3,opt,name=metered_bytes,json=meteredBytes,proto3" json:"metered_bytes,omitempty"`
+	MeteredMicros   int64 `protobuf:"varint,4,opt,name=metered_micros,json=meteredMicros,proto3" json:"metered_micros,omitempty"`
+	MeteredRequests int64 `protobuf:"varint,5,opt,name=metered_requests,json=meteredRequests,proto3" json:"metered_requests,omitempty"`
+	BoundMicros     int64 `protobuf:"varint,6,opt,name=bound_micros,json=boundMicros,proto3" json:"bound_micros,omitempty"`
+	// is_estimated means that WindowSpend.unattributed_micros may include its bytes.
+	IsEstimated   bool `protobuf:"varint,7,opt,name=is_estimated,json=isEstimated,proto3" json:"is_estimated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CounterGap) Reset() {
+	*x = CounterGap{}
+	mi := &file_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CounterGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CounterGap) ProtoMessage() {}
+
+func (x *CounterGap) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CounterGap.ProtoReflect.Descriptor instead.
+func (*CounterGap) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CounterGap) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
 	}
 	return 0
 }
 
-func (x *PopSpend) GetLogMeteredMicros() int64 {
+func (x *CounterGap) GetUntilMs() int64 {
 	if x != nil {
-		return x.LogMeteredMicros
+		return x.UntilMs
 	}
 	return 0
 }
 
-func (x *PopSpend) GetLogMeteredRequests() int64 {
+func (x *CounterGap) GetMeteredBytes() int64 {
 	if x != nil {
-		return x.LogMeteredRequests
+		return x.MeteredBytes
 	}
 	return 0
+}
+
+func (x *CounterGap) GetMeteredMicros() int64 {
+	if x != nil {
+		return x.MeteredMicros
+	}
+	return 0
+}
+
+func (x *CounterGap) GetMeteredRequests() int64 {
+	if x != nil {
+		return x.MeteredRequests
+	}
+	return 0
+}
+
+func (x *CounterGap) GetBoundMicros() int64 {
+	if x != nil {
+		return x.BoundMicros
+	}
+	return 0
+}
+
+func (x *CounterGap) GetIsEstimated() bool {
+	if x != nil {
+		return x.IsEstimated
+	}
+	return false
 }
 
 // SpendPeriod is the metered spend of consecutive budget windows. Its lists are indexed by provider.
@@ -1764,7 +1834,7 @@ type SpendPeriod struct {
 
 func (x *SpendPeriod) Reset() {
 	*x = SpendPeriod{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1846,7 @@ func (x *SpendPeriod) String() string {
 func (*SpendPeriod) ProtoMessage() {}
 
 func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1859,7 @@ func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPeriod.ProtoReflect.Descriptor instead.
 func (*SpendPeriod) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SpendPeriod) GetFromMs() int64 {
@@ -1851,7 +1921,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1933,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1946,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Account) GetShard() uint32 {
@@ -1941,7 +2011,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2023,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2036,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerSnapshot) GetSettings() *SettingsHistory {
@@ -2157,7 +2227,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudience\x12\"\n" +
 	"\rresumed_at_ms\x18! \x01(\x03R\vresumedAtMs\x126\n" +
 	"\x15first_open_log_window\x18< \x01(\x12H\x00R\x12firstOpenLogWindow\x88\x01\x01B\x18\n" +
-	"\x16_first_open_log_windowJ\x04\b\x03\x10\x04\"\xc5\x05\n" +
+	"\x16_first_open_log_windowJ\x04\b\x03\x10\x04\"\xa3\x05\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12)\n" +
 	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12>\n" +
@@ -2174,9 +2244,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\tmanifests\x18\x15 \x01(\v2\x0e.steer.SilenceR\tmanifests\x12!\n" +
 	"\fshifted_rate\x18\x16 \x01(\x01R\vshiftedRate\x12)\n" +
 	"\x10shortfall_micros\x18\x17 \x01(\x03R\x0fshortfallMicros\x12!\n" +
-	"\flogged_bytes\x18\x18 \x01(\x03R\vloggedBytes\x12 \n" +
-	"\flog_start_ms\x18\x19 \x01(\x03R\n" +
-	"logStartMs\x12(\n" +
+	"\flogged_bytes\x18\x18 \x01(\x03R\vloggedBytes\x12(\n" +
 	"\x0flogged_requests\x18\xac\x02 \x01(\x03R\x0eloggedRequestsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
 	"\x10\r\"v\n" +
 	"\aSilence\x12\x1f\n" +
@@ -2240,7 +2308,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0echannel_micros\x18> \x03(\x03R\rchannelMicros\x12,\n" +
 	"\x11provider_requests\x18\xac\x02 \x03(\x03R\x10providerRequests\x124\n" +
 	"\rdeclared_pops\x18\x06 \x03(\v2\x0f.steer.PopSpendR\fdeclaredPops\x12/\n" +
-	"\x13unattributed_micros\x18\b \x01(\x03R\x12unattributedMicrosJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xb6\x03\n" +
+	"\x13unattributed_micros\x18\b \x01(\x03R\x12unattributedMicrosJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xd0\x02\n" +
 	"\bPopSpend\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12#\n" +
 	"\rmetered_bytes\x18\x02 \x01(\x03R\fmeteredBytes\x12%\n" +
@@ -2249,10 +2317,17 @@ const file_ledger_proto_rawDesc = "" +
 	"\rlogged_micros\x18\x05 \x01(\x03R\floggedMicros\x12*\n" +
 	"\x10metered_requests\x18\xac\x02 \x01(\x03R\x0fmeteredRequests\x12(\n" +
 	"\x0flogged_requests\x18\xad\x02 \x01(\x03R\x0eloggedRequests\x12!\n" +
-	"\fbound_micros\x18\x06 \x01(\x03R\vboundMicros\x12*\n" +
-	"\x11log_metered_bytes\x18\a \x01(\x03R\x0flogMeteredBytes\x12,\n" +
-	"\x12log_metered_micros\x18\b \x01(\x03R\x10logMeteredMicros\x121\n" +
-	"\x14log_metered_requests\x18\xae\x02 \x01(\x03R\x12logMeteredRequests\"\xe6\x01\n" +
+	"\fbound_micros\x18\x06 \x01(\x03R\vboundMicros\x12%\n" +
+	"\x04gaps\x18\a \x03(\v2\x11.steer.CounterGapR\x04gaps\"\xfd\x01\n" +
+	"\n" +
+	"CounterGap\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12#\n" +
+	"\rmetered_bytes\x18\x03 \x01(\x03R\fmeteredBytes\x12%\n" +
+	"\x0emetered_micros\x18\x04 \x01(\x03R\rmeteredMicros\x12)\n" +
+	"\x10metered_requests\x18\x05 \x01(\x03R\x0fmeteredRequests\x12!\n" +
+	"\fbound_micros\x18\x06 \x01(\x03R\vboundMicros\x12!\n" +
+	"\fis_estimated\x18\a \x01(\bR\visEstimated\"\xe6\x01\n" +
 	"\vSpendPeriod\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12%\n" +
@@ -2298,7 +2373,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ledger_proto_goTypes = []any{
 	(*LedgerRecord)(nil),     // 0: steer.LedgerRecord
 	(*ReadBarrier)(nil),      // 1: steer.ReadBarrier
@@ -2316,40 +2391,41 @@ var file_ledger_proto_goTypes = []any{
 	(*Estimate)(nil),         // 13: steer.Estimate
 	(*WindowSpend)(nil),      // 14: steer.WindowSpend
 	(*PopSpend)(nil),         // 15: steer.PopSpend
-	(*SpendPeriod)(nil),      // 16: steer.SpendPeriod
-	(*Account)(nil),          // 17: steer.Account
-	(*LedgerSnapshot)(nil),   // 18: steer.LedgerSnapshot
-	(*Settings)(nil),         // 19: steer.Settings
-	(*Freeze)(nil),           // 20: steer.Freeze
-	(*ArrivalSums)(nil),      // 21: steer.ArrivalSums
-	(*Schedule)(nil),         // 22: steer.Schedule
-	(*MeterReading)(nil),     // 23: steer.MeterReading
-	(*Slice)(nil),            // 24: steer.Slice
-	(*SettingsHistory)(nil),  // 25: steer.SettingsHistory
+	(*CounterGap)(nil),       // 16: steer.CounterGap
+	(*SpendPeriod)(nil),      // 17: steer.SpendPeriod
+	(*Account)(nil),          // 18: steer.Account
+	(*LedgerSnapshot)(nil),   // 19: steer.LedgerSnapshot
+	(*Settings)(nil),         // 20: steer.Settings
+	(*Freeze)(nil),           // 21: steer.Freeze
+	(*ArrivalSums)(nil),      // 22: steer.ArrivalSums
+	(*Schedule)(nil),         // 23: steer.Schedule
+	(*MeterReading)(nil),     // 24: steer.MeterReading
+	(*Slice)(nil),            // 25: steer.Slice
+	(*SettingsHistory)(nil),  // 26: steer.SettingsHistory
 }
 var file_ledger_proto_depIdxs = []int32{
-	19, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
+	20, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
 	2,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
 	3,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
 	4,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
 	1,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
-	20, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
+	21, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
 	7,  // 6: steer.Round.meter:type_name -> steer.MeterState
-	17, // 7: steer.Round.accounts:type_name -> steer.Account
-	21, // 8: steer.Round.arrivals:type_name -> steer.ArrivalSums
-	19, // 9: steer.Halt.settings:type_name -> steer.Settings
+	18, // 7: steer.Round.accounts:type_name -> steer.Account
+	22, // 8: steer.Round.arrivals:type_name -> steer.ArrivalSums
+	20, // 9: steer.Halt.settings:type_name -> steer.Settings
 	6,  // 10: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
-	22, // 11: steer.Receipt.liability:type_name -> steer.Schedule
+	23, // 11: steer.Receipt.liability:type_name -> steer.Schedule
 	11, // 12: steer.Receipt.silent:type_name -> steer.SilentFloors
 	7,  // 13: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
-	17, // 14: steer.RebuiltAccounts.accounts:type_name -> steer.Account
+	18, // 14: steer.RebuiltAccounts.accounts:type_name -> steer.Account
 	8,  // 15: steer.MeterState.pops:type_name -> steer.PopMeter
 	14, // 16: steer.MeterState.windows:type_name -> steer.WindowSpend
 	13, // 17: steer.MeterState.unattributed:type_name -> steer.Estimate
 	10, // 18: steer.MeterState.audience:type_name -> steer.AudienceEstimate
-	23, // 19: steer.PopMeter.reading:type_name -> steer.MeterReading
+	24, // 19: steer.PopMeter.reading:type_name -> steer.MeterReading
 	13, // 20: steer.PopMeter.charges:type_name -> steer.Estimate
-	23, // 21: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
+	24, // 21: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
 	9,  // 22: steer.PopMeter.floors:type_name -> steer.Silence
 	9,  // 23: steer.PopMeter.manifests:type_name -> steer.Silence
 	11, // 24: steer.Silence.entries:type_name -> steer.SilentFloors
@@ -2364,19 +2440,20 @@ var file_ledger_proto_depIdxs = []int32{
 	12, // 33: steer.AudienceEstimate.gated_peak:type_name -> steer.RecentPeak
 	12, // 34: steer.AudienceEstimate.shown_peak:type_name -> steer.RecentPeak
 	15, // 35: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	24, // 36: steer.Account.slice:type_name -> steer.Slice
-	22, // 37: steer.Account.liability:type_name -> steer.Schedule
-	25, // 38: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 39: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 40: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	16, // 41: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	17, // 42: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	21, // 43: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	16, // 36: steer.PopSpend.gaps:type_name -> steer.CounterGap
+	25, // 37: steer.Account.slice:type_name -> steer.Slice
+	23, // 38: steer.Account.liability:type_name -> steer.Schedule
+	26, // 39: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 40: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 41: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	17, // 42: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	18, // 43: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	22, // 44: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2402,7 +2479,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

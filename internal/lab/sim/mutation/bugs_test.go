@@ -118,7 +118,7 @@ var plantedBugs = []mutation{
 		{"runtime/node/generation.go", "n.links.SettingsVersion != 0 && historyID != n.links.HistoryID", "false"},
 		{"runtime/node/witnesses.go", "logged == nil || logged.GetRevision()", "true || logged.GetRevision()"}}},
 	{"restored ledger believes its backup's spend", checker.Budget, []edit{
-		{"ledger/rebuild.go", "m.openWindow(window).BoundMicros = int64(min(bound, meterBound).RoundUp())", "_ = meterBound"}}},
+		{"ledger/rebuild.go", "m.addUnattributed(window, max(0, (min(bound, meterBound)-knownMicros).RoundUp()))", "_ = meterBound"}}},
 	{"restore takes the shortest backup", checker.Durability, []edit{{"storage/replica/restore.go",
 		"ending.GetLastIndex() > source.ending.GetLastIndex()", "source.ending.GetLastIndex() == 0 || ending.GetLastIndex() > 0 && ending.GetLastIndex() < source.ending.GetLastIndex()"}}},
 	{"resumed shard continues its backup's sequences", checker.Durability, []edit{
@@ -201,4 +201,4 @@ var removedGuards = []removedGuard{
 
 // meterUndercount is an error of a few percent, which the check from outside must find.
 var meterUndercount = mutation{name: "ledger counts 95% of the metered cost", edits: []edit{
-	{"ledger/reading.go", "m.openWindow(window).BoundMicros += int64(cost)", "m.openWindow(window).BoundMicros += int64(cost) * 95 / 100"}}}
+	{"ledger/reading.go", "m.addBound(window, id, cost)", "m.addBound(window, id, cost*95/100)"}}}

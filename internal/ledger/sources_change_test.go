@@ -1,0 +1,194 @@
+package ledger_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/sim/disk"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
+)
+
+func (w *sourcesWorld) setSources(postsReadings, postsLogs bool) {
+	for id := range w.pops {
+		w.pops[id].isSilent, w.sources[id].postsLogs = !postsReadings, postsLogs
+	}
+}
+
+func (w *sourcesWorld) setLogDelays(delay time.Duration) {
+	for id := range w.pops {
+		w.setLogDelay(id, delay)
+		w.runUntil(w.getSecond() + 0.5)
+	}
+}
+
+func (w *sourcesWorld) freezeCounters() {
+	for id := range topology.PopID(len(w.pops)) {
+		w.freezeCounter(id)
+	}
+}
+
+// continueCounters ends freezeCounters, with or without the bytes of that time.
+func (w *sourcesWorld) continueCounters(hasBacklog bool) {
+	for id := range w.pops {
+		if w.skipBytes(id, w.pops[id].distortCounter(0)); hasBacklog {
+			w.pops[id].distortCounter = nil
+		}
+	}
+}
+
+// Each case runs from 20 s, when the backup is made, until about 300 s of a window of 10 minutes. The grants permit 1.2 times the bill.
+func TestChangeOfAPopsSourcesCountsEachByteOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		postsReadings, postsLogs bool
+		run                      func(w *sourcesWorld, backup *disk.Disk)
+		// isReported means that the sources together show the whole bill.
+		isReported bool
+	}{
+		"first reading after logs": {false, true, func(w *sourcesWorld, _ *disk.Disk) {
+			w.runUntil(300)
+			w.setSources(true, true)
+		}, true},
+		"first reading in place of logs": {false, true, func(w *sourcesWorld, _ *disk.Disk) {
+			w.runUntil(200)
+			w.setSources(true, false)
+		}, true},
+		"reset after a gap in the readings": {true, true, func(w *sourcesWorld, _ *disk.Disk) {
+			w.setSources(false, true)
+			w.runUntil(300)
+			for id := range w.pops {
+				w.skipBytes(id, 0)
+				w.pops[id].epoch++
+			}
+			w.setSources(true, true)
+		}, true},
+		"stall without its backlog": {true, true, func(w *sourcesWorld, _ *disk.Disk) {
+			w.freezeCounters()
+			w.runUntil(300)
+			w.continueCounters(false)
+		}, true},
+		"log_delay after logs": {false, true, func(w *sourcesWorld, _ *disk.Disk) {
+			w.runUntil(300)
+			w.setLogDelays(40 * time.Second)
+		}, true},
+		"log_delay and first logs in place of readings": {true, false, func(w *sourcesWorld, _ *disk.Disk) {
+			w.runUntil(150)
+			w.setSources(false, true)
+			w.setLogDelays(40 * time.Second)
+		}, true},
+		"logs that arrive long before log_delay": {false, true, func(w *sourcesWorld, _ *disk.Disk) { w.setLogDelays(4 * time.Minute) }, true},
+		"restore with only logs": {false, true, func(w *sourcesWorld, _ *disk.Disk) {
+			w.runUntil(290)
+			backup := w.backUp()
+			w.runUntil(300)
+			w.restoreAndResume(backup)
+			w.repeatLogs()
+		}, true},
+		"restore with log_delay": {false, true, func(w *sourcesWorld, backup *disk.Disk) {
+			w.setLogDelays(40 * time.Second)
+			w.runUntil(300)
+			w.restoreAndResume(backup)
+			w.repeatLogs()
+		}, true},
+		"restore with stuck counters": {true, false, func(w *sourcesWorld, backup *disk.Disk) {
+			w.freezeCounters()
+			w.runUntil(280)
+			w.restoreAndResume(backup)
+			w.continueCounters(true)
+		}, true},
+		"restore after a stall without its backlog": {true, false, func(w *sourcesWorld, backup *disk.Disk) {
+			w.runUntil(30)
+			w.freezeCounters()
+			w.runUntil(250)
+			w.continueCounters(false)
+			w.runUntil(300)
+			w.restoreAndResume(backup)
+		}, false},
+		"restore after a retirement": {true, false, func(w *sourcesWorld, backup *disk.Disk) {
+			w.runUntil(280)
+			w.retirePop(0)
+			w.runUntil(300)
+			w.restoreAndResume(backup)
+		}, false},
+		"upgrade from a8c4d8d without readings": {false, false, func(w *sourcesWorld, _ *disk.Disk) {
+			w.runUntil(300)
+			w.upgradeFrom("a8c4d8d")
+		}, false},
+		"upgrade from c799ea53 with stuck counters": {true, false, func(w *sourcesWorld, _ *disk.Disk) {
+			w.freezeCounters()
+			w.runUntil(300)
+			w.upgradeFrom("c799ea53")
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newSourcesWorld(t, 1, 10*time.Minute)
+			w.setSources(test.postsReadings, test.postsLogs)
+			w.pops[0].isSilent = w.pops[0].isSilent || name == "restore after a retirement"
+			w.runUntil(20)
+			test.run(w, w.backUp())
+			for second := max(300, math.Ceil(w.getSecond())) + 5; second < 400; second += 20 {
+				w.runUntil(second)
+				requireWithin(t, "counted spend / bill", w.computeCountedRatio(), 1, 1.2)
+			}
+			w.runUntil(600)
+			requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.85, 1)
+			w.viewers = nil
+			w.runUntil(660)
+			for id := range w.pops {
+				if test.isReported {
+					requireWithin(t, "reported spend / bill", w.computeReportedRatio(id), 0.99, 1.01)
+				}
+			}
+		})
+	}
+}
+
+// An edge that reaches no shard serves its viewers on credit, so their bytes are charged to no PoP.
+func TestRetirementRefundsNoCreditThatAPopWithoutReadingsMayHaveServed(t *testing.T) {
+	w := newSourcesWorld(t, 1, 10*time.Minute)
+	w.setSources(true, false)
+	w.pops[0].isSilent = true
+	w.runUntil(60)
+	w.isCut[w.edges[0].name] = true
+	w.runUntil(100)
+	w.isCut[w.edges[0].name] = false
+	w.runUntil(110)
+	estimated := w.getStatus(0).Estimated
+	w.retirePop(0)
+	w.runUntil(120)
+	requireWithin(t, "estimated spend after the retirement / before it", float64(w.getStatus(0).Estimated)/float64(estimated), 1, 1.2)
+}
+
+// Every PoP has a correct meter, and no pop-agent has a baseline. Without the restore, the spend ratio is 0.95.
+func TestReadingsAfterARestoreReplaceItsEstimate(t *testing.T) {
+	w := newWorld(t, newFieldOptions(10*time.Minute, 1600))
+	restored := w.ledgers[0]
+	w.runUntil(100)
+	backupDisk := restored.disk.CopyAfterPowerLoss(0)
+	w.runUntil(240)
+	w.stopLedger(restored)
+	restored.disk = backupDisk
+	w.startLedger(restored)
+	w.runUntil(260)
+	require.NoError(t, w.proposeResume(restored.core))
+	w.runUntil(600)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.85, 1)
+}
+
+func TestReadingsNearTheLargestIntegerAreNoSpend(t *testing.T) {
+	for _, capacityKbps := range []int64{0, math.MaxInt64} {
+		w := newSourcesWorld(t, 1, 10*time.Minute)
+		w.viewers = nil
+		for count := range int64(40) {
+			w.runUntil(float64(count + 1))
+			w.sendToLedgers(w.model.Topology.Pops[0].Agent, &message.MeterReadings{Readings: []*message.MeterReading{{
+				MeteredAtMs: int64(w.now - clock.Second), MeterEpoch: uint64(count / 8), CumulativeBytes: count % 8 * (math.MaxInt64 / 7), CapacityKbps: capacityKbps,
+			}}})
+		}
+		requireWithin(t, "reported spend", w.sumReportedSpend(0), 0, 0)
+	}
+}
