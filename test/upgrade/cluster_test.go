@@ -98,10 +98,10 @@ func TestClusterRunsOnStoredData(t *testing.T) {
 		return err == nil
 	})
 	t.Run("unidentified directories", func(t *testing.T) { checkUnidentifiedDirectories(copyFixture(t, binary, version1)) })
-	for _, fixture := range []string{version2, version3} {
+	for _, fixture := range []string{version2, version3, version4} {
 		t.Run("data directories/"+filepath.Base(fixture), func(t *testing.T) { checkDataDirectories(copyFixture(t, binary, fixture)) })
 	}
-	for _, fixture := range []string{version1, version2, version3} {
+	for _, fixture := range []string{version1, version2, version3, version4} {
 		t.Run("backups/"+filepath.Base(fixture), func(t *testing.T) { checkBackups(copyFixture(t, binary, fixture)) })
 	}
 	t.Run("past windows", func(t *testing.T) { checkPastWindows(copyFixture(t, binary, version3Windows)) })

@@ -21,17 +21,21 @@ import (
 	"kiwara.example/steer/internal/storage/vfs"
 )
 
-// The fixtures of the commits 977fe45, a8c4d8d and c799ea53.
+// The fixtures of the commits 977fe45, a8c4d8d, c799ea53 and 5a9f0395.
 const (
 	version1 = "testdata/version-1"
 	version2 = "testdata/version-2"
 	version3 = "testdata/version-3"
+	version4 = "testdata/version-4"
 	// version3Windows has many budget windows, and a snapshot of them.
 	version3Windows = "testdata/version-3-windows"
 )
 
-func runOnFixtures(t *testing.T, check func(t *testing.T, fixture string)) {
-	for _, fixture := range []string{version1, version2, version3, version3Windows} {
+// clusterFixtures have the directories and secrets of a whole cluster.
+var clusterFixtures = []string{version1, version2, version3, version3Windows, version4}
+
+func runOnFixtures(t *testing.T, check func(t *testing.T, fixture string), others ...string) {
+	for _, fixture := range slices.Concat(clusterFixtures, others) {
 		t.Run(filepath.Base(fixture), func(t *testing.T) { check(t, fixture) })
 	}
 }
@@ -48,7 +52,9 @@ func openEdgeSecrets(t *testing.T, fixture, directory string) *pki.Store {
 	return secrets
 }
 
-func TestStoredLogsVerifyAndReplayUnchanged(t *testing.T) { runOnFixtures(t, checkLogs) }
+func TestStoredLogsVerifyAndReplayUnchanged(t *testing.T) {
+	runOnFixtures(t, checkLogs, sourceFixtures...)
+}
 
 func checkLogs(t *testing.T, fixture string) {
 	digests, err := os.ReadFile(filepath.Join(fixture, "replays.sha256"))
@@ -58,8 +64,20 @@ func checkLogs(t *testing.T, fixture string) {
 		directory := archive.Directory{FileSystem: vfs.Default, Path: filepath.Join(fixture, path)}
 		_, err := directory.Verify()
 		require.NoError(t, err)
-		digest := sha256.New()
-		require.NoError(t, directory.Replay(digest, archive.Selection{From: audit.Beginning, Until: audit.End}))
+		var replay strings.Builder
+		require.NoError(t, directory.Replay(&replay, archive.Selection{From: audit.Beginning, Until: audit.End}))
+		digest, groupLineCount := sha256.New(), 0
+		for line := range strings.Lines(replay.String()) {
+			// Release 5a9f0395 stored the decisions for ceiling groups, and did not print them.
+			if strings.Contains(line, `"record":{"groups":`) {
+				groupLineCount++
+			} else {
+				digest.Write([]byte(line))
+			}
+		}
+		if hasGroups := fixture == version4+"-sources" && strings.Contains(path, "controller"); hasGroups != (groupLineCount > 0) {
+			t.Errorf("the replay of %s has %d lines of ceiling groups", path, groupLineCount)
+		}
 		if fmt.Sprintf("%x", digest.Sum(nil)) != expected {
 			t.Errorf("%s replays differently than in its own release", path)
 		}
