@@ -23,6 +23,8 @@ type stateMachine struct {
 	lastRejected *message.ShardRecord
 	// subscription is nil before the first batch.
 	subscription *message.Subscription
+	// defaults is nil before the first batch, and in the logs of earlier releases.
+	defaults *message.ShardDefaults
 	// escrow is nil while the shard has no account. lastSale is the record that produced it, or nil after a restore.
 	escrow   *message.Escrow
 	lastSale *message.ShardRecord
@@ -45,6 +47,9 @@ func NewStateMachine(observe RecordObserver) *Replay {
 
 // ListLeases returns the leases in force, which the caller must not modify.
 func (r *Replay) ListLeases() []*message.Lease { return r.state.Leases() }
+
+// GetDefaults returns nil if the log has none.
+func (r *Replay) GetDefaults() *message.ShardDefaults { return r.defaults }
 
 // GetGroups returns the decisions for shared playlists.
 func (r *Replay) GetGroups() *group.Log { return &r.groups }
@@ -74,7 +79,7 @@ func (m *stateMachine) Apply(entry replica.Entry) {
 	}
 	if accepted {
 		m.lastRecord = record
-		m.subscription = cmp.Or(record.Subscription, m.subscription)
+		m.subscription, m.defaults = cmp.Or(record.Subscription, m.subscription), cmp.Or(record.Defaults, m.defaults)
 		m.groups.Commit(record)
 	} else {
 		m.lastRejected = record
@@ -91,7 +96,7 @@ func (*stateMachine) GetKind() string { return "shard" }
 
 func (m *stateMachine) Snapshot() []byte {
 	snapshot := m.state.Snapshot()
-	snapshot.Subscription, snapshot.Escrow = m.subscription, m.escrow
+	snapshot.Subscription, snapshot.Defaults, snapshot.Escrow = m.subscription, m.defaults, m.escrow
 	snapshot.Groups = m.groups.BuildUpdate(0, 0)
 	return message.Encode(snapshot)
 }
@@ -103,7 +108,7 @@ func (m *stateMachine) Restore(data []byte) error {
 	}
 	m.state = lease.RestoreState(snapshot)
 	m.lastRecord, m.lastSale = nil, nil
-	m.subscription, m.escrow = snapshot.Subscription, snapshot.Escrow
+	m.subscription, m.defaults, m.escrow = snapshot.Subscription, snapshot.Defaults, snapshot.Escrow
 	m.groups = group.Log{}
 	m.groups.Apply(snapshot.Groups)
 	return nil

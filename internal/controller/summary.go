@@ -92,7 +92,7 @@ func (l *leader) finishRound(now clock.Millis) {
 	l.trackTelemetryGap(now, startedAt, summary)
 	record := l.buildRecord(now, summary)
 	if l.mayIssue(now) {
-		record.Subscription = l.planSubscription(now)
+		record.Subscription, record.Defaults = l.planSubscription(now), l.findChangedDefaults()
 		record.Groups = l.planGroups(now, record, summary)
 		l.issue(now, record)
 	}

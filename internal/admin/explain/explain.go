@@ -25,6 +25,10 @@ const historyDuration = 5 * clock.Minute
 const defaultLeaseReason = "The shard had issued no decision for this cohort, because no measurement of its viewers had arrived in time. " +
 	"Edges gave any viewers this default of the region."
 
+// unknownDefaultReason replaces defaultLeaseReason for the log of an earlier release.
+const unknownDefaultReason = "The shard had issued no decision for this cohort. Edges gave any viewers the default of the region, " +
+	"which the release that wrote this part of the log did not record."
+
 // ErrNoDecision means that the log holds no decision for the cohort at the requested time.
 var ErrNoDecision = errors.New("the audit log has no decision")
 
@@ -83,7 +87,7 @@ func Read(fileSystem vfs.FS, dataDirectory string, t *topology.Topology, query Q
 			"or the log is not from a controller of the cohort's shard",
 			ErrNoDecision, t.FormatCohort(query.Cohort), query.At.Time().Format(time.RFC3339))
 	case current == nil:
-		current = lease.NewDefault(t, query.Cohort.Region())
+		current = cmp.Or(recent.GetDefaults().GetLease(), &message.Lease{Hold: true})
 		issues = []issue{{lease: current}}
 	case len(issues) == 0:
 		found, err := findIssue(log, current, query.At)
@@ -96,7 +100,10 @@ func Read(fileSystem vfs.FS, dataDirectory string, t *topology.Topology, query Q
 		return nil, errors.New("the decision names a PoP that the deployment lacks; use the output of steer settings show as the deployment file")
 	}
 	explanation := &Explanation{Cohort: t.FormatCohort(query.Cohort), Shard: uint32(shard), RenewedAt: recent.renewedAt.Time()}
-	// Only a log without that figure, such as one of holds alone, takes it from the present settings.
+	if maxima := recent.GetDefaults().GetDeviceMaxKbps(); query.Cohort.Device() < len(maxima) {
+		recent.deviceMaxKbps = maxima[query.Cohort.Device()]
+	}
+	// Only an earlier release's log of holds alone takes it from the present settings.
 	explanation.DeviceMaxKbps = cmp.Or(recent.deviceMaxKbps, uint32(t.Deployment.DeviceClasses[query.Cohort.Device()].MaxKbps))
 	explanation.SharedCeilings = listSharedCeilings(t, query.Cohort, recent.GetGroups())
 	issues[len(issues)-1].deviceMaxKbps = explanation.DeviceMaxKbps
@@ -161,10 +168,12 @@ func (i issue) describe(t *topology.Topology) Decision {
 	}
 	decision := Decision{
 		Epoch: i.lease.Epoch, Sequence: i.lease.Sequence, Digest: lease.ComputeDigest(i.lease), IsHold: i.lease.Hold,
-		IsBudgetConfirmed: i.record.GetBudgetConfirmed(), Reasons: listReasons(t, i.lease, i.record.GetFigures(), limit),
+		IsBudgetConfirmed: i.record.GetBudgetConfirmed(), Reasons: listReasons(t, i.lease, i.record.GetFigures(), limit), Paths: []Path{},
 	}
 	if i.lease.Sequence == 0 {
-		decision.Reasons = []string{defaultLeaseReason}
+		if decision.Reasons = []string{defaultLeaseReason}; len(i.lease.Pops) == 0 {
+			decision.Reasons = []string{unknownDefaultReason}
+		}
 	}
 	if i.record != nil {
 		decision.IssuedAt = clock.Millis(i.record.IssuedAtMs).Time()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,6 +55,9 @@ func writeLog(t testing.TB, fileSystem vfs.FS, directory string, recordCount, ot
 		}
 		if index == 1 || index == quietChangeIndex {
 			record.Changes = append(record.Changes, buildLease(quietCohort))
+		}
+		if index == 1 {
+			record.Defaults = &message.ShardDefaults{Lease: &message.Lease{Hold: true, Pops: []uint32{1}, Weights: []uint32{1000}, CeilingsKbps: []uint32{2000}}}
 		}
 		for range otherChangeCount {
 			other := buildLease(topology.NewCohortID(0, 2+random.IntN(40), random.IntN(4)))
@@ -116,8 +120,8 @@ func TestReadFindsTheDecisionInForceAndItsRecord(t *testing.T) {
 	}
 	explanation, err = read(1<<4, getRecordTime(5000), 1)
 	require.NoError(t, err)
-	if d := explanation.Decisions[0]; d.Sequence != 0 || len(d.Paths) == 0 || d.Reasons[0] != defaultLeaseReason {
-		t.Errorf("a cohort without a lease has the decision %+v, expected the region's default", d)
+	if d := explanation.Decisions[0]; d.Sequence != 0 || !slices.Equal(d.Paths, []Path{{"bravo-1", 1, 0, 2000, 2000}}) || d.Reasons[0] != defaultLeaseReason {
+		t.Errorf("a cohort without a lease has the decision %+v, expected the recorded default", d)
 	}
 	explanation, err = read(quietCohort, getRecordTime(5999), 1)
 	require.NoError(t, err)

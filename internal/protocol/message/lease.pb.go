@@ -163,6 +163,8 @@ type ShardRecord struct {
 	Subscription *Subscription `protobuf:"bytes,14,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// resume is the operator's order to end a halt.
 	Resume *Resume `protobuf:"bytes,15,opt,name=resume,proto3" json:"resume,omitempty"`
+	// defaults is present if it differs from the shard's last one.
+	Defaults *ShardDefaults `protobuf:"bytes,16,opt,name=defaults,proto3" json:"defaults,omitempty"`
 	// A record with escrow changes only the shard's money, and is no batch.
 	Escrow *Escrow `protobuf:"bytes,30,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	// groups has the proposed group decisions, and the time from which they take effect.
@@ -271,6 +273,13 @@ func (x *ShardRecord) GetResume() *Resume {
 	return nil
 }
 
+func (x *ShardRecord) GetDefaults() *ShardDefaults {
+	if x != nil {
+		return x.Defaults
+	}
+	return nil
+}
+
 func (x *ShardRecord) GetEscrow() *Escrow {
 	if x != nil {
 		return x.Escrow
@@ -285,6 +294,60 @@ func (x *ShardRecord) GetGroups() *GroupUpdate {
 	return nil
 }
 
+// ShardDefaults is what the settings give a cohort without a decision. Only steer explain reads it.
+type ShardDefaults struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lease *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	// device_max_kbps is indexed by device class.
+	DeviceMaxKbps []uint32 `protobuf:"varint,2,rep,packed,name=device_max_kbps,json=deviceMaxKbps,proto3" json:"device_max_kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardDefaults) Reset() {
+	*x = ShardDefaults{}
+	mi := &file_lease_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardDefaults) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardDefaults) ProtoMessage() {}
+
+func (x *ShardDefaults) ProtoReflect() protoreflect.Message {
+	mi := &file_lease_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardDefaults.ProtoReflect.Descriptor instead.
+func (*ShardDefaults) Descriptor() ([]byte, []int) {
+	return file_lease_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShardDefaults) GetLease() *Lease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *ShardDefaults) GetDeviceMaxKbps() []uint32 {
+	if x != nil {
+		return x.DeviceMaxKbps
+	}
+	return nil
+}
+
 // ShardSnapshot is the state of a shard's state machine.
 type ShardSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -293,6 +356,7 @@ type ShardSnapshot struct {
 	HaltReason    string                 `protobuf:"bytes,3,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	SequenceFloor uint64                 `protobuf:"varint,4,opt,name=sequence_floor,json=sequenceFloor,proto3" json:"sequence_floor,omitempty"`
 	Subscription  *Subscription          `protobuf:"bytes,5,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	Defaults      *ShardDefaults         `protobuf:"bytes,6,opt,name=defaults,proto3" json:"defaults,omitempty"`
 	Escrow        *Escrow                `protobuf:"bytes,30,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	Groups        *GroupUpdate           `protobuf:"bytes,70,opt,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -301,7 +365,7 @@ type ShardSnapshot struct {
 
 func (x *ShardSnapshot) Reset() {
 	*x = ShardSnapshot{}
-	mi := &file_lease_proto_msgTypes[2]
+	mi := &file_lease_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +377,7 @@ func (x *ShardSnapshot) String() string {
 func (*ShardSnapshot) ProtoMessage() {}
 
 func (x *ShardSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[2]
+	mi := &file_lease_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +390,7 @@ func (x *ShardSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSnapshot.ProtoReflect.Descriptor instead.
 func (*ShardSnapshot) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{2}
+	return file_lease_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardSnapshot) GetBatchNumber() uint64 {
@@ -364,6 +428,13 @@ func (x *ShardSnapshot) GetSubscription() *Subscription {
 	return nil
 }
 
+func (x *ShardSnapshot) GetDefaults() *ShardDefaults {
+	if x != nil {
+		return x.Defaults
+	}
+	return nil
+}
+
 func (x *ShardSnapshot) GetEscrow() *Escrow {
 	if x != nil {
 		return x.Escrow
@@ -389,7 +460,7 @@ type Nonce struct {
 
 func (x *Nonce) Reset() {
 	*x = Nonce{}
-	mi := &file_lease_proto_msgTypes[3]
+	mi := &file_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +472,7 @@ func (x *Nonce) String() string {
 func (*Nonce) ProtoMessage() {}
 
 func (x *Nonce) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[3]
+	mi := &file_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +485,7 @@ func (x *Nonce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nonce.ProtoReflect.Descriptor instead.
 func (*Nonce) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{3}
+	return file_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Nonce) GetIncarnation() uint64 {
@@ -443,7 +514,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_lease_proto_msgTypes[4]
+	mi := &file_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +526,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[4]
+	mi := &file_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +539,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{4}
+	return file_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -508,7 +579,7 @@ type EdgeHeartbeat struct {
 
 func (x *EdgeHeartbeat) Reset() {
 	*x = EdgeHeartbeat{}
-	mi := &file_lease_proto_msgTypes[5]
+	mi := &file_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +591,7 @@ func (x *EdgeHeartbeat) String() string {
 func (*EdgeHeartbeat) ProtoMessage() {}
 
 func (x *EdgeHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[5]
+	mi := &file_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +604,7 @@ func (x *EdgeHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeHeartbeat.ProtoReflect.Descriptor instead.
 func (*EdgeHeartbeat) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{5}
+	return file_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EdgeHeartbeat) GetNonce() *Nonce {
@@ -575,7 +646,7 @@ type StoredPositions struct {
 
 func (x *StoredPositions) Reset() {
 	*x = StoredPositions{}
-	mi := &file_lease_proto_msgTypes[6]
+	mi := &file_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +658,7 @@ func (x *StoredPositions) String() string {
 func (*StoredPositions) ProtoMessage() {}
 
 func (x *StoredPositions) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[6]
+	mi := &file_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +671,7 @@ func (x *StoredPositions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPositions.ProtoReflect.Descriptor instead.
 func (*StoredPositions) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{6}
+	return file_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredPositions) GetHistoryId() uint64 {
@@ -634,7 +705,7 @@ type StoredClocks struct {
 
 func (x *StoredClocks) Reset() {
 	*x = StoredClocks{}
-	mi := &file_lease_proto_msgTypes[7]
+	mi := &file_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +717,7 @@ func (x *StoredClocks) String() string {
 func (*StoredClocks) ProtoMessage() {}
 
 func (x *StoredClocks) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[7]
+	mi := &file_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +730,7 @@ func (x *StoredClocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClocks.ProtoReflect.Descriptor instead.
 func (*StoredClocks) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{7}
+	return file_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredClocks) GetStoredAtMs() int64 {
@@ -719,7 +790,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_lease_proto_msgTypes[8]
+	mi := &file_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +802,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[8]
+	mi := &file_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +815,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{8}
+	return file_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Batch) GetPosition() *ShardPosition {
@@ -826,7 +897,7 @@ const file_lease_proto_rawDesc = "" +
 	"\x05hints\x18\b \x01(\v2\x14.steer.DispatchHintsR\x05hints\x124\n" +
 	"\vexplanation\x18\t \x01(\v2\x12.steer.ExplanationR\vexplanation\x12\x12\n" +
 	"\x04hold\x18\n" +
-	" \x01(\bR\x04hold\"\xfa\x03\n" +
+	" \x01(\bR\x04hold\"\xac\x04\n" +
 	"\vShardRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\fissued_at_ms\x18\x02 \x01(\x03R\n" +
@@ -839,16 +910,21 @@ const file_lease_proto_rawDesc = "" +
 	"haltReason\x12,\n" +
 	"\afigures\x18\b \x01(\v2\x12.steer.PlanFiguresR\afigures\x127\n" +
 	"\fsubscription\x18\x0e \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12%\n" +
-	"\x06resume\x18\x0f \x01(\v2\r.steer.ResumeR\x06resume\x12%\n" +
+	"\x06resume\x18\x0f \x01(\v2\r.steer.ResumeR\x06resume\x120\n" +
+	"\bdefaults\x18\x10 \x01(\v2\x14.steer.ShardDefaultsR\bdefaults\x12%\n" +
 	"\x06escrow\x18\x1e \x01(\v2\r.steer.EscrowR\x06escrow\x12*\n" +
-	"\x06groups\x18F \x01(\v2\x12.steer.GroupUpdateR\x06groups\"\xac\x02\n" +
+	"\x06groups\x18F \x01(\v2\x12.steer.GroupUpdateR\x06groups\"[\n" +
+	"\rShardDefaults\x12\"\n" +
+	"\x05lease\x18\x01 \x01(\v2\f.steer.LeaseR\x05lease\x12&\n" +
+	"\x0fdevice_max_kbps\x18\x02 \x03(\rR\rdeviceMaxKbps\"\xde\x02\n" +
 	"\rShardSnapshot\x12!\n" +
 	"\fbatch_number\x18\x01 \x01(\x04R\vbatchNumber\x12$\n" +
 	"\x06leases\x18\x02 \x03(\v2\f.steer.LeaseR\x06leases\x12\x1f\n" +
 	"\vhalt_reason\x18\x03 \x01(\tR\n" +
 	"haltReason\x12%\n" +
 	"\x0esequence_floor\x18\x04 \x01(\x04R\rsequenceFloor\x127\n" +
-	"\fsubscription\x18\x05 \x01(\v2\x13.steer.SubscriptionR\fsubscription\x12%\n" +
+	"\fsubscription\x18\x05 \x01(\v2\x13.steer.SubscriptionR\fsubscription\x120\n" +
+	"\bdefaults\x18\x06 \x01(\v2\x14.steer.ShardDefaultsR\bdefaults\x12%\n" +
 	"\x06escrow\x18\x1e \x01(\v2\r.steer.EscrowR\x06escrow\x12*\n" +
 	"\x06groups\x18F \x01(\v2\x12.steer.GroupUpdateR\x06groups\"M\n" +
 	"\x05Nonce\x12 \n" +
@@ -898,55 +974,59 @@ func file_lease_proto_rawDescGZIP() []byte {
 	return file_lease_proto_rawDescData
 }
 
-var file_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_lease_proto_goTypes = []any{
 	(*Lease)(nil),           // 0: steer.Lease
 	(*ShardRecord)(nil),     // 1: steer.ShardRecord
-	(*ShardSnapshot)(nil),   // 2: steer.ShardSnapshot
-	(*Nonce)(nil),           // 3: steer.Nonce
-	(*ShardPosition)(nil),   // 4: steer.ShardPosition
-	(*EdgeHeartbeat)(nil),   // 5: steer.EdgeHeartbeat
-	(*StoredPositions)(nil), // 6: steer.StoredPositions
-	(*StoredClocks)(nil),    // 7: steer.StoredClocks
-	(*Batch)(nil),           // 8: steer.Batch
-	(*DispatchHints)(nil),   // 9: steer.DispatchHints
-	(*Explanation)(nil),     // 10: steer.Explanation
-	(*PlanFigures)(nil),     // 11: steer.PlanFigures
-	(*Subscription)(nil),    // 12: steer.Subscription
-	(*Resume)(nil),          // 13: steer.Resume
-	(*Escrow)(nil),          // 14: steer.Escrow
-	(*GroupUpdate)(nil),     // 15: steer.GroupUpdate
-	(*GroupPosition)(nil),   // 16: steer.GroupPosition
+	(*ShardDefaults)(nil),   // 2: steer.ShardDefaults
+	(*ShardSnapshot)(nil),   // 3: steer.ShardSnapshot
+	(*Nonce)(nil),           // 4: steer.Nonce
+	(*ShardPosition)(nil),   // 5: steer.ShardPosition
+	(*EdgeHeartbeat)(nil),   // 6: steer.EdgeHeartbeat
+	(*StoredPositions)(nil), // 7: steer.StoredPositions
+	(*StoredClocks)(nil),    // 8: steer.StoredClocks
+	(*Batch)(nil),           // 9: steer.Batch
+	(*DispatchHints)(nil),   // 10: steer.DispatchHints
+	(*Explanation)(nil),     // 11: steer.Explanation
+	(*PlanFigures)(nil),     // 12: steer.PlanFigures
+	(*Subscription)(nil),    // 13: steer.Subscription
+	(*Resume)(nil),          // 14: steer.Resume
+	(*Escrow)(nil),          // 15: steer.Escrow
+	(*GroupUpdate)(nil),     // 16: steer.GroupUpdate
+	(*GroupPosition)(nil),   // 17: steer.GroupPosition
 }
 var file_lease_proto_depIdxs = []int32{
-	9,  // 0: steer.Lease.hints:type_name -> steer.DispatchHints
-	10, // 1: steer.Lease.explanation:type_name -> steer.Explanation
+	10, // 0: steer.Lease.hints:type_name -> steer.DispatchHints
+	11, // 1: steer.Lease.explanation:type_name -> steer.Explanation
 	0,  // 2: steer.ShardRecord.changes:type_name -> steer.Lease
-	11, // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures
-	12, // 4: steer.ShardRecord.subscription:type_name -> steer.Subscription
-	13, // 5: steer.ShardRecord.resume:type_name -> steer.Resume
-	14, // 6: steer.ShardRecord.escrow:type_name -> steer.Escrow
-	15, // 7: steer.ShardRecord.groups:type_name -> steer.GroupUpdate
-	0,  // 8: steer.ShardSnapshot.leases:type_name -> steer.Lease
-	12, // 9: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
-	14, // 10: steer.ShardSnapshot.escrow:type_name -> steer.Escrow
-	15, // 11: steer.ShardSnapshot.groups:type_name -> steer.GroupUpdate
-	3,  // 12: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
-	4,  // 13: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
-	16, // 14: steer.EdgeHeartbeat.groups:type_name -> steer.GroupPosition
-	4,  // 15: steer.StoredPositions.positions:type_name -> steer.ShardPosition
-	7,  // 16: steer.StoredClocks.predecessors:type_name -> steer.StoredClocks
-	4,  // 17: steer.Batch.position:type_name -> steer.ShardPosition
-	3,  // 18: steer.Batch.nonce:type_name -> steer.Nonce
-	0,  // 19: steer.Batch.leases:type_name -> steer.Lease
-	12, // 20: steer.Batch.subscription:type_name -> steer.Subscription
-	11, // 21: steer.Batch.figures:type_name -> steer.PlanFigures
-	15, // 22: steer.Batch.groups:type_name -> steer.GroupUpdate
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	12, // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures
+	13, // 4: steer.ShardRecord.subscription:type_name -> steer.Subscription
+	14, // 5: steer.ShardRecord.resume:type_name -> steer.Resume
+	2,  // 6: steer.ShardRecord.defaults:type_name -> steer.ShardDefaults
+	15, // 7: steer.ShardRecord.escrow:type_name -> steer.Escrow
+	16, // 8: steer.ShardRecord.groups:type_name -> steer.GroupUpdate
+	0,  // 9: steer.ShardDefaults.lease:type_name -> steer.Lease
+	0,  // 10: steer.ShardSnapshot.leases:type_name -> steer.Lease
+	13, // 11: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
+	2,  // 12: steer.ShardSnapshot.defaults:type_name -> steer.ShardDefaults
+	15, // 13: steer.ShardSnapshot.escrow:type_name -> steer.Escrow
+	16, // 14: steer.ShardSnapshot.groups:type_name -> steer.GroupUpdate
+	4,  // 15: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
+	5,  // 16: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
+	17, // 17: steer.EdgeHeartbeat.groups:type_name -> steer.GroupPosition
+	5,  // 18: steer.StoredPositions.positions:type_name -> steer.ShardPosition
+	8,  // 19: steer.StoredClocks.predecessors:type_name -> steer.StoredClocks
+	5,  // 20: steer.Batch.position:type_name -> steer.ShardPosition
+	4,  // 21: steer.Batch.nonce:type_name -> steer.Nonce
+	0,  // 22: steer.Batch.leases:type_name -> steer.Lease
+	13, // 23: steer.Batch.subscription:type_name -> steer.Subscription
+	12, // 24: steer.Batch.figures:type_name -> steer.PlanFigures
+	16, // 25: steer.Batch.groups:type_name -> steer.GroupUpdate
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_lease_proto_init() }
@@ -964,7 +1044,7 @@ func file_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lease_proto_rawDesc), len(file_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
