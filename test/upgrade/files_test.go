@@ -29,6 +29,8 @@ const (
 	version4 = "testdata/version-4"
 	// version3Windows has many budget windows, and a snapshot of them.
 	version3Windows = "testdata/version-3-windows"
+	// version4Windows is only the backups of such a run.
+	version4Windows = "testdata/version-4-windows"
 )
 
 // clusterFixtures have the directories and secrets of a whole cluster.

@@ -1,0 +1,44 @@
+# One PoP's spend from its counter, its logs and its estimates
+
+## The problem
+
+Three sources overlap. The ledger took the higher of a PoP's counter and its logs, and let the PoP's charges stand for the difference. Once an estimate became final, at a first reading, a reset or a resume,
+it went into one number for the whole window. Later logs or readings of the same bytes then [counted again](bugs/estimates-and-logs-count-twice.md).
+
+## The design
+
+- A PoP's spend is the higher of its logs and its own bound plus its charges (`pop_spend.go`).
+- A counter has gaps: before its first reading, at a reset, and in a stall without a backlog. Each gap keeps what has been counted for it, and its log lines raise that (`counter_gap.go`).
+  A log that is a meter is one gap that grows with its readings, so it has no accounting of its own any more.
+- A resume's bound beyond the replayed counters is an estimate for any PoP. Readings and lines from before the resume replace it, and add only what exceeds it.
+
+## Options that were rejected
+
+These were judged by reasoning, and not built.
+
+| Option | Why not |
+|---|---|
+| Only a bound for each PoP, without gaps | It ends the double counts. But if logs take over from a counter, the higher of the two is half of the bill. |
+| A resume's bound as refundable credit | That is refunded evenly by time, which can fall below the bill, and not at all while one PoP has no meter. |
+| An upgrade as a resume, from the stored bound | It needs no old field. But nothing bounds the time of the upgrade, so a metered PoP's bytes of that time would replace the estimate of an unmetered one. |
+
+## What remains
+
+- A resume's estimate is replaced, but its excess is not refunded. In the tests, the counted spend is then up to 14% above the bill.
+- That estimate can hide one PoP's overhead that only its logs show, up to the other PoPs' part of it.
+- If logs without `log_delay` begin where a counter ends for good, `steer spend` shows the higher of the two. The charges still bound the spend.
+
+## The seeded test
+
+`TestSpendCoversTheBillAndCountsEachByteOnce` draws ten kinds of source for each of three PoPs, late readings and logs, upgrades, restores, retirements, outages of the ledger and repeated deliveries.
+A change of keys reaches the ledger as a repeated delivery; the edge's tests cover the identity of lines. Its first run on the new design found two faults in 40 seeds, both in `steer spend`:
+a restore lost the gap before a first reading, and lines later than `log_delay` stayed outside any gap if their PoP then went idle.
+
+## Leads that were tried
+
+| Lead | Result |
+|---|---|
+| A reset after a gap counts logs twice | Confirmed and fixed |
+| An upgrade drops `EdgeEstimate`, `displaced` and `disputed_micros` | Confirmed, and [fixed](bugs/upgrade-drops-unmetered-spend.md) |
+| A replay of a8c4d8d's recovered settings halts the upgraded ledger | No: that release has no `is_recovered`, and the later ones halt on it as this one does. |
+| Reports near 2^63 give negative bytes | Confirmed, and [fixed](bugs/reading-overflows-spend.md) |
