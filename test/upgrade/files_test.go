@@ -55,7 +55,7 @@ func openEdgeSecrets(t *testing.T, fixture, directory string) *pki.Store {
 }
 
 func TestStoredLogsVerifyAndReplayUnchanged(t *testing.T) {
-	runOnFixtures(t, checkLogs, sourceFixtures...)
+	runOnFixtures(t, checkLogs, append([]string{version4Windows}, sourceFixtures...)...)
 }
 
 func checkLogs(t *testing.T, fixture string) {
