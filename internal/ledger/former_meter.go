@@ -15,14 +15,21 @@ import (
 // The summaries of earlier releases keep a part of the spend and of the audience in fields that this one does not write. The first leader
 // after an upgrade converts them. TestEveryStoredFieldIsReadOrHasAReasonNotToBe lists the fields that it does not need.
 
-// decodeFormerSpend adds the estimates of a summary of 977fe45, a8c4d8d or c799ea53. Only those lack an audience.
+// decodeFormerSpend adds the estimates of a summary of an earlier release, which lacks FirstOpenLogWindow.
 func (m *meter) decodeFormerSpend(committed *message.MeterState) {
-	var former message.FormerLedgerRecord_MeterState
-	if committed.Audience != nil || proto.Unmarshal(message.Encode(committed), &former) != nil {
+	if committed.FirstOpenLogWindow != nil {
 		return
 	}
 	start := m.getWindowStart()
 	window := m.model.Topology.Windows.WindowAt(start)
+	if final := m.sumFinalEstimates(window); final > 0 {
+		m.openWindow(window).UnattributedMicros = final
+	}
+	// Release 5a9f0395 was the first with an audience, and with the present estimates.
+	var former message.FormerLedgerRecord_MeterState
+	if committed.Audience != nil || proto.Unmarshal(message.Encode(committed), &former) != nil {
+		return
+	}
 	// A sum without a start has the charges that stood in for the readings after meteredAt.
 	newSum := func(meteredAt, until clock.Millis, micros int64) estimate {
 		return estimate{from: min(max(start, meteredAt), until) - m.getLookback(), until: until, cost: money.Fractional(micros)}

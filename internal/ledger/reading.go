@@ -137,8 +137,14 @@ func (m *meter) applyIncrement(id topology.PopID, from, until clock.Millis, cost
 	if isLongStraddle {
 		// The bytes that no charge explains may be those of the later window.
 		unexplained := cost - pop.charges.sumOverlapping(from-m.getLookback(), m.getWindowStart()).RoundUp()
-		isRebuilt := pop.getRisenAt() < m.resumedAt && m.resumedAt-spending.Guard >= m.getWindowStart()
-		if added := m.finalizeEstimates(id, from, until, cost); until > m.getWindowStart() && !isRebuilt {
+		if pop.getRisenAt() < m.resumedAt {
+			// The resume has replaced the charges before it by the bound of its window.
+			window := windows.WindowAt(m.resumedAt - spending.Guard)
+			if unexplained -= money.Micros(m.findWindow(window).UnattributedMicros); window == windows.WindowAt(m.checkpoint) {
+				unexplained = 0
+			}
+		}
+		if added := m.finalizeEstimates(id, from, until, cost); until > m.getWindowStart() {
 			m.addBound(windows.WindowAt(m.checkpoint), id, max(0, unexplained-added))
 		}
 	} else {

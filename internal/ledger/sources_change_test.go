@@ -192,3 +192,35 @@ func TestReadingsNearTheLargestIntegerAreNoSpend(t *testing.T) {
 		requireWithin(t, "reported spend", w.sumReportedSpend(0), 0, 0)
 	}
 }
+
+func TestBacklogFromBeforeARestoreDoesNotCountInTheNextWindow(t *testing.T) {
+	w := newSourcesWorld(t, 1, 5*time.Minute)
+	w.setSources(true, false)
+	w.runUntil(20)
+	backup := w.backUp()
+	w.freezeCounters()
+	w.runUntil(250)
+	w.restoreAndResume(backup)
+	w.runUntil(400)
+	w.continueCounters(true)
+	w.runUntil(450)
+	requireWithin(t, "counted spend / bill", w.computeCountedRatio(), 1, 1.2)
+}
+
+// The lost log had dated the backlog by the players' reports. The baselines put it after the window's start, and the lines before.
+func TestRestoreReportsABacklogOnce(t *testing.T) {
+	w := newSourcesWorld(t, 1, 5*time.Minute)
+	w.setSources(true, true)
+	w.runUntil(200)
+	backup := w.backUp()
+	w.runUntil(240)
+	w.freezeCounters()
+	w.runUntil(320)
+	w.continueCounters(true)
+	w.runUntil(350)
+	w.restoreAndResume(backup)
+	w.repeatLogs()
+	w.viewers = nil
+	w.runUntil(400)
+	require.ExpectedFailure(t, "restore_misdates_a_backlog", `bill is 1\.`, checkRange("reported spend / bill", w.computeReportedRatio(0), 0.99, 1.01))
+}

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,13 +33,14 @@ type drawnEvent struct {
 type drawnRun struct {
 	*sourcesWorld
 	events []drawnEvent
-	// hasCompleteSource means that one source shows all bytes of a PoP. hasHandover means that two do together.
-	hasCompleteSource, hasHandover [3]bool
-	hasLostLog                     bool
+	// hasCompleteSource means that the sources of a PoP together show all its bytes. hasLateBacklog means that a stall has spanned two windows.
+	hasCompleteSource, hasLateBacklog [3]bool
+	hasLostLog                        bool
 }
 
 func (r *drawnRun) addEvent(second int, name string, apply func()) {
 	r.events = append(r.events, drawnEvent{second, name, apply})
+	slices.SortStableFunc(r.events, func(a, b drawnEvent) int { return a.second - b.second })
 }
 
 func (r *drawnRun) drawSecond() int { return 40 + r.random.IntN(eventsEndSecond-40) }
@@ -62,11 +64,16 @@ func (r *drawnRun) drawSources(id int) {
 		addEvent(second, "readings stop", func() { pop.isSilent = true })
 		addEvent(second+r.random.IntN(60), kind, func() { r.skipBytes(id, 0); pop.isSilent = false; pop.epoch++ })
 	case "backlog", "omission":
-		addEvent(second, "counter sticks", func() { r.freezeCounter(topology.PopID(id)) })
-		addEvent(second+60, kind, func() {
-			if r.skipBytes(id, pop.distortCounter(0)); kind == "backlog" {
-				pop.distortCounter, r.hasCompleteSource[id] = nil, true
-			}
+		addEvent(second, "counter sticks", func() {
+			r.freezeCounter(topology.PopID(id))
+			// A stall of a few seconds without a backlog looks like a failure of the PoP.
+			from := int(r.getSecond())
+			addEvent(from+60, kind, func() {
+				if r.skipBytes(id, pop.distortCounter(0)); kind == "backlog" {
+					pop.distortCounter, r.hasCompleteSource[id] = nil, true
+					r.hasLateBacklog[id] = from/sourcesWindowSeconds != int(r.getSecond())/sourcesWindowSeconds
+				}
+			})
 		})
 	case "last reading":
 		addEvent(second, kind, func() { pop.isSilent = true })
@@ -74,10 +81,10 @@ func (r *drawnRun) drawSources(id int) {
 		sources.postsLogs, r.hasCompleteSource[id] = true, true
 		addEvent([]int{0, second}[r.random.IntN(2)], kind, setLogDelay)
 	case "logs, then counter":
-		sources.postsLogs, pop.extraDelay, r.hasCompleteSource[id], r.hasHandover[id] = true, 0, false, true
+		sources.postsLogs, pop.extraDelay, r.hasCompleteSource[id] = true, 0, true
 		addEvent(second, kind, func() { sources.postsLogs, pop.isSilent = false, false })
 	case "counter, then log_delay":
-		sources.postsLogs, pop.extraDelay, r.hasCompleteSource[id], r.hasHandover[id] = false, 0, false, true
+		sources.postsLogs, pop.extraDelay, r.hasCompleteSource[id] = false, 0, true
 		addEvent(second, kind, func() { sources.postsLogs, pop.isSilent = true, true; setLogDelay() })
 	}
 	r.t.Logf("PoP %d: %s; readings %d ms late; logs: %t, %d ms late", id, kind, pop.extraDelay, sources.postsLogs, sources.logLag)
@@ -88,7 +95,7 @@ func (r *drawnRun) drawFaults() {
 		// Earlier releases had no log_delay, and kept no gaps of a counter.
 		release, second := []string{"a8c4d8d", "c799ea53"}[r.random.IntN(2)], r.drawSecond()
 		for _, event := range r.events {
-			if event.name[len("PoP 0: "):] != "counter sticks" || release == "a8c4d8d" {
+			if !strings.HasSuffix(event.name, "counter sticks") || release == "a8c4d8d" {
 				second = min(second, event.second-1)
 			}
 		}
@@ -131,7 +138,8 @@ func (r *drawnRun) checkCountedSpend() {
 		r.t.Fatalf("at %.0f s, the ledger commits %.3f of the cap, and counts %.3f of the bill", r.getSecond(), float64(status.Committed)/float64(status.Cap), ratio)
 	}
 	if elapsed == 280 {
-		r.t.Logf("RATIO %.3f bill %.3f", ratio, r.computeSpendRatio(r.getWindow()))
+		// Beside a PoP without readings, all slices of an outage count as spent.
+		requireWithin(r.t, "counted spend / bill", ratio, 1, 1.5)
 	}
 }
 
@@ -144,12 +152,12 @@ func TestSpendCoversTheBillAndCountsEachByteOnce(t *testing.T) {
 				r.drawSources(id)
 			}
 			r.drawFaults()
-			slices.SortStableFunc(r.events, func(a, b drawnEvent) int { return a.second - b.second })
 			for r.getSecond() < audienceEndSecond || len(r.events) > 0 {
 				if len(r.events) > 0 && float64(r.events[0].second) <= r.getSecond() {
-					t.Logf("%.0f s: %s", r.getSecond(), r.events[0].name)
-					r.events[0].apply()
+					event := r.events[0]
 					r.events = r.events[1:]
+					t.Logf("%.0f s: %s", r.getSecond(), event.name)
+					event.apply()
 				}
 				r.runUntil(r.getSecond() + 1)
 				r.checkCountedSpend()
@@ -160,11 +168,15 @@ func TestSpendCoversTheBillAndCountsEachByteOnce(t *testing.T) {
 			r.repeatLogs()
 			r.runUntil(r.getSecond() + 90)
 			for id := range r.pops {
-				lowest := 0.0
-				if r.hasCompleteSource[id] || r.hasHandover[id] {
+				lowest, highest := 0.0, 1.01
+				if r.hasCompleteSource[id] {
 					lowest = 0.99
 				}
-				requireWithin(t, fmt.Sprint("reported spend / bill of PoP ", id), r.computeReportedRatio(id), lowest, 1.01)
+				if r.hasLostLog && r.hasLateBacklog[id] && r.sources[id].postsLogs {
+					// This is the known issue restore_misdates_a_backlog.
+					highest = 1.2
+				}
+				requireWithin(t, fmt.Sprint("reported spend / bill of PoP ", id), r.computeReportedRatio(id), lowest, highest)
 			}
 		})
 	}

@@ -106,6 +106,8 @@ func (w *sourcesWorld) attachBaselines(payload proto.Message) {
 	readings.WindowBaselines = nil
 	for _, s := range w.sources {
 		if s.newest != nil {
+			// The pop-agent of a declared PoP also repeats its last reading.
+			readings.Readings = append(readings.Readings, s.newest)
 			readings.WindowBaselines = append(readings.WindowBaselines, s.newest, s.first, s.windowStart)
 		}
 	}
