@@ -111,3 +111,6 @@ func findFormerPeakRate(committed *message.MeterState, floors *message.Silence) 
 	peak := committed.Audience.GetFloorPeak()
 	return max(peak.GetCurrent(), peak.GetPrevious())
 }
+
+// hasFormerAccounts reports whether the last summary is from a release with an account for each edge. No liability of s covers their grants.
+func (s *State) hasFormerAccounts() bool { return s.meter.CheckpointMs != 0 && s.meter.Audience == nil }

@@ -170,7 +170,8 @@ func TestSpendCoversTheBillAndCountsEachByteOnce(t *testing.T) {
 			for id := range r.pops {
 				lowest, highest := 0.0, 1.01
 				if r.hasCompleteSource[id] {
-					lowest = 0.99
+					// A leader that dies as a log takes over loses the last readings before it.
+					lowest = 0.98
 				}
 				if r.hasLostLog && r.hasLateBacklog[id] && r.sources[id].postsLogs {
 					// This is the known issue restore_misdates_a_backlog.

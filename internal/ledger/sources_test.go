@@ -191,6 +191,9 @@ func (w *sourcesWorld) upgradeFrom(release string) {
 	require.NoError(w.t, proto.Unmarshal(message.Encode(former), snapshot.Meter))
 	w.stopLedger(l)
 	w.startLedger(l)
+	for w.findLeader() == nil || l.core.GetState().GetRoundAt() != clock.Millis(snapshot.RoundAtMs) {
+		w.runUntil(w.getSecond() + step.Seconds())
+	}
 	require.NoError(w.t, l.core.GetState().Restore(message.Encode(&snapshot)))
 	w.packets = nil
 	for _, e := range w.edges {
