@@ -12,7 +12,6 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/message"
-	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -50,6 +49,8 @@ func (m *meter) recordLogs(now clock.Millis, logs *linesample.Set) {
 	for id := range topology.PopID(len(m.pops)) {
 		if delay := m.findLogDelay(id); delay != 0 {
 			m.readLog(id, now-delay, logs)
+		} else {
+			m.pops[id].logReadings = nil
 		}
 	}
 	for _, spend := range m.windows {
@@ -59,10 +60,10 @@ func (m *meter) recordLogs(now clock.Millis, logs *linesample.Set) {
 	}
 }
 
-// findLogDelay returns 0 unless the log of id is its meter.
+// findLogDelay returns 0 unless the log of id is its meter. A counter takes precedence, since a log may lack lines.
 func (m *meter) findLogDelay(id topology.PopID) clock.Millis {
 	t := m.model.Topology
-	if !t.Pops[id].IsDeclared {
+	if counterAt := m.pops[id].counterAt; !t.Pops[id].IsDeclared || counterAt != 0 && m.checkpoint-counterAt <= maxMeterWait {
 		return 0
 	}
 	return clock.FromDuration(t.Deployment.Providers[t.Pops[id].Provider].LogDelay)
@@ -96,7 +97,7 @@ func (m *meter) readLog(id topology.PopID, completeUntil clock.Millis, logs *lin
 	}
 }
 
-// sumLogsUntil returns the logged fields for the lines of key up to instant, at the prices of their times.
+// sumLogsUntil returns the logged fields for the lines of key up to instant, at the prices and fees of their times.
 func (m *meter) sumLogsUntil(key linesample.Key, instant clock.Millis) *message.PopSpend {
 	start, end := m.model.Topology.Windows.StartOf(key.Window), m.model.Topology.Windows.StartOf(key.Window+1)
 	sum, byteCount := &message.PopSpend{Pop: uint32(key.Pop)}, m.loggedBytes[key]
@@ -106,32 +107,21 @@ func (m *meter) sumLogsUntil(key linesample.Key, instant clock.Millis) *message.
 	// A log reading has the time of its newest line.
 	until := min(instant, end-1) + 1
 	for from := start; from < until; {
-		price, priceUntil := m.findPricePeriod(key.Pop, from)
-		from = min(until, priceUntil)
-		pricedBytes := sum.LoggedBytes
-		if sum.LoggedBytes = byteCount; from < end {
-			sum.LoggedBytes = int64(float64(byteCount) * m.logs.EstimateShareBefore(key, from-start))
+		price, fee, periodUntil := m.terms.findTariffPeriod(key.Pop, from)
+		from = min(until, periodUntil)
+		part := increment{fromBytes: sum.LoggedBytes, untilBytes: byteCount, fee: fee}
+		if from < end {
+			part.untilBytes = int64(float64(byteCount) * m.logs.EstimateShareBefore(key, from-start))
 		}
-		sum.LoggedMicros += int64(computeCost(price, pricedBytes, sum.LoggedBytes))
-	}
-	if fee := m.terms.findHighestFee(key.Pop, start, end); fee > 0 {
-		sum.LoggedRequests = int64(math.Round(float64(m.logs.CountLines(key)) * float64(sum.LoggedBytes) / float64(byteCount)))
-		sum.LoggedMicros += int64(fee.CostOf(sum.LoggedRequests))
+		if fee > 0 {
+			// The lines are divided as their bytes.
+			linesPerByte := float64(m.logs.CountLines(key)) / float64(byteCount)
+			part.fromRequests, part.untilRequests = int64(math.Round(linesPerByte*float64(part.fromBytes))), int64(math.Round(linesPerByte*float64(part.untilBytes)))
+		}
+		sum.LoggedBytes, sum.LoggedRequests = part.untilBytes, sum.LoggedRequests+part.untilRequests-part.fromRequests
+		sum.LoggedMicros += int64(part.computeCost(price))
 	}
 	return sum
-}
-
-// findPricePeriod returns the price of id at instant, and the time of its next change.
-func (m *meter) findPricePeriod(id topology.PopID, instant clock.Millis) (price money.Price, until clock.Millis) {
-	price, until = m.terms.findPriceAt(id, instant)
-	for until != spending.Forever {
-		next, nextUntil := m.terms.findPriceAt(id, until)
-		if next != price {
-			break
-		}
-		until = nextUntil
-	}
-	return price, until
 }
 
 func (m *meter) isClosedToLogs(window topology.BudgetWindow) bool {

@@ -87,7 +87,7 @@ func (m *meter) isNewCounter(id topology.PopID, previous, next *message.MeterRea
 
 // isReset reports whether the difference of two readings is no measure of the bytes between them.
 func isReset(previous, next *message.MeterReading) bool {
-	if hasRestarted(previous, next) {
+	if hasRestarted(previous, next) || (previous.MeterEpoch == logEpoch) != (next.MeterEpoch == logEpoch) {
 		return true
 	}
 	return !couldHaveSent(previous, next, next.CumulativeBytes-previous.CumulativeBytes, maxCounterDelay)
@@ -97,6 +97,11 @@ func isReset(previous, next *message.MeterReading) bool {
 func hasRestarted(previous, next *message.MeterReading) bool {
 	isAnnounced := next.MeterEpoch != previous.MeterEpoch || next.CumulativeBytes < previous.CumulativeBytes
 	return isAnnounced && couldHaveSent(previous, next, next.CumulativeBytes, 0)
+}
+
+// countsFromZero is hasRestarted, except for a change between a log and a counter, each of which has earlier bytes.
+func countsFromZero(previous, next *message.MeterReading) bool {
+	return hasRestarted(previous, next) && previous.MeterEpoch != logEpoch && next.MeterEpoch != logEpoch
 }
 
 // couldHaveSent reports whether the PoP can send byteCount in the time between two readings, plus extraTime.

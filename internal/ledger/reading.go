@@ -59,7 +59,7 @@ func (m *meter) applyReadings(id topology.PopID) {
 				next.CumulativeRequests = previous.CumulativeRequests
 			}
 		case isNewCounter:
-			isRestart := previous != nil && hasRestarted(previous, next) && previous.MeterEpoch != logEpoch && next.MeterEpoch != logEpoch
+			isRestart := previous != nil && countsFromZero(previous, next)
 			gap := m.beginGap(id, from, until)
 			pop.readings, pop.stalledSince, pop.stuckFrom = nil, 0, 0
 			m.applyReset(id, from, next, isRestart)

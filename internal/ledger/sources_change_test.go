@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/disk"
@@ -79,6 +80,21 @@ func TestChangeOfAPopsSourcesCountsEachByteOnce(t *testing.T) {
 			w.setSources(false, true)
 			w.setLogDelays(40 * time.Second)
 		}, true},
+		"log_delay beside readings, and its rollback": {true, true, func(w *sourcesWorld, _ *disk.Disk) {
+			w.setLogDelays(5 * time.Minute)
+			w.runUntil(200)
+			w.setLogDelays(0)
+		}, true},
+		"log_delay beside readings, without logs": {true, false, func(w *sourcesWorld, _ *disk.Disk) { w.setLogDelays(10 * time.Second) }, true},
+		"restore after a first reading under log_delay": {false, true, func(w *sourcesWorld, _ *disk.Disk) {
+			w.setLogDelays(40 * time.Second)
+			w.runUntil(150)
+			backup := w.backUp()
+			w.setSources(true, true)
+			w.runUntil(300)
+			w.restoreAndResume(backup)
+			w.repeatLogs()
+		}, true},
 		"logs that arrive long before log_delay": {false, true, func(w *sourcesWorld, _ *disk.Disk) { w.setLogDelays(4 * time.Minute) }, true},
 		"restore with only logs": {false, true, func(w *sourcesWorld, _ *disk.Disk) {
 			w.runUntil(290)
@@ -137,7 +153,7 @@ func TestChangeOfAPopsSourcesCountsEachByteOnce(t *testing.T) {
 			w.runUntil(600)
 			requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.85, 1)
 			w.viewers = nil
-			w.runUntil(660)
+			w.runUntil(300 + counterTimeoutSeconds)
 			for id := range w.pops {
 				if test.isReported {
 					requireWithin(t, "reported spend / bill", w.computeReportedRatio(id), 0.99, 1.01)
@@ -223,4 +239,16 @@ func TestRestoreReportsABacklogOnce(t *testing.T) {
 	w.viewers = nil
 	w.runUntil(400)
 	require.ExpectedFailure(t, "restore_misdates_a_backlog", `bill is 1\.`, checkRange("reported spend / bill", w.computeReportedRatio(0), 0.99, 1.01))
+}
+
+func TestLogLinesPayTheFeeOfTheirTime(t *testing.T) {
+	w := newSourcesWorld(t, 1, 10*time.Minute)
+	w.setSources(false, true)
+	w.runUntil(100)
+	w.changeSettings(func(d *config.Deployment) { d.Providers[0].Contract.PricePer10kRequests = 1 })
+	w.runUntil(110)
+	w.changeSettings(func(d *config.Deployment) { d.Providers[0].Contract.PricePer10kRequests = 0 })
+	w.runUntil(200)
+	spend := w.findLeader().core.ListSpendPeriods(origin, origin+1)[0]
+	requireWithin(t, "requests with a fee", float64(spend.ProviderRequests[0]), 5, 15)
 }

@@ -22,6 +22,9 @@ const (
 	audienceEndSecond    = 590
 )
 
+// counterTimeoutSeconds is the time without a reading after which a PoP's log becomes its meter.
+const counterTimeoutSeconds = 1200
+
 // drawnEvent is a change at a second after origin, or as soon as the previous one has ended.
 type drawnEvent struct {
 	second int
@@ -36,6 +39,8 @@ type drawnRun struct {
 	// hasCompleteSource means that the sources of a PoP together show all its bytes. hasLateBacklog means that a stall has spanned two windows.
 	hasCompleteSource, hasLateBacklog [3]bool
 	hasLostLog                        bool
+	// settlingSeconds is the time after the audience's end by which all readings and logs count.
+	settlingSeconds float64
 }
 
 func (r *drawnRun) addEvent(second int, name string, apply func()) {
@@ -52,7 +57,8 @@ func (r *drawnRun) drawSources(id int) {
 	sources.postsLogs, sources.logLag = r.random.IntN(2) == 0, []clock.Millis{2 * clock.Second, 25 * clock.Second}[r.random.IntN(2)]
 	r.hasCompleteSource[id] = sources.postsLogs
 	setLogDelay := func() { r.setLogDelay(id, 40*time.Second) }
-	kinds := []string{"counter", "none", "first reading", "reset", "backlog", "omission", "last reading", "log_delay", "logs, then counter", "counter, then log_delay"}
+	kinds := []string{"counter", "none", "first reading", "reset", "backlog", "omission", "last reading", "log_delay", "logs, then counter", "counter, then log_delay",
+		"log_delay beside a counter"}
 	kind := kinds[r.random.IntN(len(kinds))]
 	pop.isSilent = slices.Contains([]string{"none", "first reading", "log_delay", "logs, then counter"}, kind)
 	switch kind {
@@ -80,10 +86,15 @@ func (r *drawnRun) drawSources(id int) {
 	case "log_delay":
 		sources.postsLogs, r.hasCompleteSource[id] = true, true
 		addEvent([]int{0, second}[r.random.IntN(2)], kind, setLogDelay)
+	case "log_delay beside a counter":
+		sources.postsLogs, r.hasCompleteSource[id] = true, true
+		addEvent(second, kind, setLogDelay)
+		addEvent(second+r.random.IntN(200), "end of log_delay", func() { r.setLogDelay(id, 0) })
 	case "logs, then counter":
 		sources.postsLogs, pop.extraDelay, r.hasCompleteSource[id] = true, 0, true
 		addEvent(second, kind, func() { sources.postsLogs, pop.isSilent = false, false })
 	case "counter, then log_delay":
+		r.settlingSeconds = counterTimeoutSeconds
 		sources.postsLogs, pop.extraDelay, r.hasCompleteSource[id] = false, 0, true
 		addEvent(second, kind, func() { sources.postsLogs, pop.isSilent = true, true; setLogDelay() })
 	}
@@ -147,7 +158,7 @@ func TestSpendCoversTheBillAndCountsEachByteOnce(t *testing.T) {
 	for seed := range *sourceSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := &drawnRun{sourcesWorld: newSourcesWorld(t, seed, sourcesWindowSeconds*time.Second)}
+			r := &drawnRun{sourcesWorld: newSourcesWorld(t, seed, sourcesWindowSeconds*time.Second), settlingSeconds: 90}
 			for id := range r.pops {
 				r.drawSources(id)
 			}
@@ -166,7 +177,7 @@ func TestSpendCoversTheBillAndCountsEachByteOnce(t *testing.T) {
 			r.viewers = nil
 			// The lines that only a lost log had are delivered again.
 			r.repeatLogs()
-			r.runUntil(r.getSecond() + 90)
+			r.runUntil(r.getSecond() + r.settlingSeconds)
 			for id := range r.pops {
 				lowest, highest := 0.0, 1.01
 				if r.hasCompleteSource[id] {

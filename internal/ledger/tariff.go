@@ -134,3 +134,22 @@ func (h termsHistory) findHighestFee(pop topology.PopID, from, until clock.Milli
 	}
 	return highest
 }
+
+// findTariffPeriod returns the price and the fee of pop at instant, and the time at which either changes.
+func (h termsHistory) findTariffPeriod(pop topology.PopID, instant clock.Millis) (price money.Price, fee money.RequestPrice, until clock.Millis) {
+	getFee := func(index int) money.RequestPrice {
+		// A PoP that the terms lack has its first fee.
+		for int(pop) >= len(h[index].fees) {
+			index++
+		}
+		return h[index].fees[pop]
+	}
+	first, _ := h.findRange(instant, instant)
+	price, fee = h.getPrice(first, pop), getFee(first)
+	for index := first + 1; index < len(h); index++ {
+		if h.getPrice(index, pop) != price || getFee(index) != fee {
+			return price, fee, h[index].from
+		}
+	}
+	return price, fee, spending.Forever
+}
