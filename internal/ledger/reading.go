@@ -123,7 +123,9 @@ func (m *meter) extendStall(id topology.PopID, instant clock.Millis) {
 	pop := &m.pops[id]
 	pop.stalledSince = pop.getRisenAt()
 	m.recordAgreement(id, instant, pop.usage.usedKbps == 0)
-	if pop.charges.sumOverlapping(max(pop.getMeteredAt(), m.getWindowStart()-m.getLookback()), instant) > 0 {
+	// A late reading may be from an earlier window.
+	start := m.model.Topology.Windows.StartOf(m.model.Topology.Windows.WindowAt(min(instant, m.checkpoint)))
+	if pop.charges.sumOverlapping(max(pop.getMeteredAt(), start-m.getLookback()), instant) > 0 {
 		pop.stuckFrom = pop.getMeteredAt()
 	} else {
 		pop.stuckFrom = 0

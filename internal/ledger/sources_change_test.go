@@ -252,3 +252,16 @@ func TestLogLinesPayTheFeeOfTheirTime(t *testing.T) {
 	spend := w.findLeader().core.ListSpendPeriods(origin, origin+1)[0]
 	requireWithin(t, "requests with a fee", float64(spend.ProviderRequests[0]), 5, 15)
 }
+
+func TestLateCounterThatSticksAcrossABoundaryIsReportedOnce(t *testing.T) {
+	w := newSourcesWorld(t, 1, 5*time.Minute)
+	w.setSources(true, true)
+	w.meterDelay = 30 * clock.Second
+	w.runUntil(250)
+	w.freezeCounters()
+	w.runUntil(310)
+	w.continueCounters(true)
+	w.viewers = nil
+	w.runUntil(400)
+	requireWithin(t, "reported spend / bill", w.computeReportedRatio(0), 0.99, 1.01)
+}

@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"cmp"
-	"slices"
 	"testing"
 	"time"
 
@@ -186,7 +185,7 @@ func (w *sourcesWorld) upgradeFrom(release string) {
 	l := w.ledgers[0]
 	var snapshot message.LedgerSnapshot
 	require.NoError(w.t, proto.Unmarshal(l.core.GetState().Snapshot(), &snapshot))
-	former := encodeFormerMeter(w.t, snapshot.Meter, release)
+	former := w.encodeFormerMeter(snapshot.Meter, release)
 	snapshot.Accounts, snapshot.AudienceRate, snapshot.OverheadRate, snapshot.Meter = nil, 0, 0, &message.MeterState{}
 	require.NoError(w.t, proto.Unmarshal(message.Encode(former), snapshot.Meter))
 	w.stopLedger(l)
@@ -207,9 +206,9 @@ func (w *sourcesWorld) upgradeFrom(release string) {
 }
 
 // encodeFormerMeter returns the summary of a8c4d8d, which has undated sums, or that of c799ea53.
-func encodeFormerMeter(t testing.TB, meter *message.MeterState, release string) *message.FormerLedgerRecord_MeterState {
+func (w *sourcesWorld) encodeFormerMeter(meter *message.MeterState, release string) *message.FormerLedgerRecord_MeterState {
 	former := &message.FormerLedgerRecord_MeterState{}
-	require.NoError(t, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(message.Encode(meter), former))
+	require.NoError(w.t, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(message.Encode(meter), former))
 	for _, e := range meter.Unattributed {
 		former.Edges = append(former.Edges, &message.FormerLedgerRecord_EdgeEstimate{FromMs: e.UntilMs - e.LengthMs, UntilMs: e.UntilMs, Micros: e.Micros})
 	}
@@ -218,8 +217,11 @@ func encodeFormerMeter(t testing.TB, meter *message.MeterState, release string) 
 			pop.Stall = &message.FormerLedgerRecord_MeterStall{SinceMs: meter.Pops[id].StalledSinceMs, StuckFromMs: meter.Pops[id].StuckFromMs}
 			continue
 		}
-		for _, e := range slices.Clone(pop.Charges) {
-			pop.EstimateMicros += e.Micros
+		// That sum begins a token bucket before the window.
+		windows := w.model.Topology.Windows
+		fromMs := int64(windows.StartOf(windows.WindowAt(clock.Millis(meter.CheckpointMs))) - 10*clock.Second)
+		for _, e := range pop.Charges {
+			pop.EstimateMicros += e.Micros * min(max(0, e.UntilMs-fromMs), e.LengthMs) / e.LengthMs
 		}
 		pop.Charges = nil
 	}
