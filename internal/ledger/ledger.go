@@ -145,7 +145,7 @@ func (l *Ledger) receiveReadings(now clock.Millis, from topology.NodeID, reading
 	l.leadership.meter.reconfigure(l.state)
 	pops := l.leadership.meter.model.Topology.Pops
 	isMeteredBySender := func(pop uint32) bool {
-		return int(pop) < len(pops) && pops[pop].ReportsTo(from) && l.leadership.meter.findLogDelay(topology.PopID(pop)) == 0
+		return int(pop) < len(pops) && pops[pop].ReportsTo(from)
 	}
 	for _, reading := range readings.Readings {
 		if isMeteredBySender(reading.Pop) && clock.Millis(reading.MeteredAtMs) <= now+spending.Guard {

@@ -52,7 +52,9 @@ func (r *drawnRun) drawSecond() int { return 40 + r.random.IntN(eventsEndSecond-
 
 func (r *drawnRun) drawSources(id int) {
 	pop, sources, second := &r.pops[id], &r.sources[id], r.drawSecond()
-	addEvent := func(second int, name string, apply func()) { r.addEvent(second, fmt.Sprintf("PoP %d: %s", id, name), apply) }
+	addEvent := func(second int, name string, apply func()) {
+		r.addEvent(second, fmt.Sprintf("PoP %d: %s", id, name), apply)
+	}
 	pop.extraDelay = []clock.Millis{0, 0, 30 * clock.Second}[r.random.IntN(3)]
 	sources.postsLogs, sources.logLag = r.random.IntN(2) == 0, []clock.Millis{2 * clock.Second, 25 * clock.Second}[r.random.IntN(2)]
 	r.hasCompleteSource[id] = sources.postsLogs
