@@ -215,6 +215,7 @@ paths:
       security: [{read-only: []}]
       parameters:
         - {name: after, in: query, description: "The newest sequence that the caller has of each shard, separated by commas.", schema: {type: string}}
+        - {name: settings, in: query, description: "The settings_digest that the caller has, or 0. If the edge's differs, the reply has its deployment.", schema: {type: string}}
       responses:
         "200":
           description: The message GroupUpdates of proto/group.proto.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/gate/hls"
@@ -298,7 +299,7 @@ func TestStandbyHoldsTheLastDecisionsAcrossARestart(t *testing.T) {
 	var log group.Log
 	log.Apply(&message.GroupUpdate{Decisions: f.schedule.History, CompleteUntilMs: int64(start + clock.Hour)})
 	var isCopied atomic.Bool
-	edge := httptest.NewServer(NewDecisionsHandler(func(known []uint64) []*message.GroupUpdate {
+	edge := httptest.NewServer(NewDecisionsHandler(func() *settings.Settings { return &settings.Settings{} }, func(known []uint64) []*message.GroupUpdate {
 		isCopied.Store(known[0] == 1)
 		return []*message.GroupUpdate{log.BuildUpdate(0, known[0])}
 	}))
@@ -356,6 +357,31 @@ func TestExpiryIsOnTheCachesClock(t *testing.T) {
 		handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, PathPrefix+"alpha-1/g0-0-0-0/live/low/index.m3u8"+query, nil))
 		if actual := recorder.Header().Get("X-Accel-Expires"); recorder.Code != http.StatusOK || actual != expected {
 			t.Errorf("the query %q got status %d and X-Accel-Expires %q, expected %q", query, recorder.Code, actual, expected)
+		}
+	}
+}
+
+func TestStandbyKeepsTheDeploymentOfTheNewestEdge(t *testing.T) {
+	f := newFixture(t)
+	statePath := filepath.Join(t.TempDir(), "decisions")
+	standby := f.newStandby(statePath)
+	for _, c := range []struct{ completeUntilMs, lowestKbps, expectedKbps int }{{2000, 300, 300}, {1000, 200, 300}, {3000, 100, 100}} {
+		deployment := roletest.NewDeployment()
+		deployment.LadderKbps[0] = c.lowestKbps
+		encoded, err := settings.NewInitial(deployment).BuildFirstVersion(start)
+		require.NoError(t, err)
+		current, err := settings.Decode(encoded)
+		require.NoError(t, err)
+		edge := httptest.NewServer(NewDecisionsHandler(func() *settings.Settings { return current }, func([]uint64) []*message.GroupUpdate {
+			return []*message.GroupUpdate{{CompleteUntilMs: int64(c.completeUntilMs)}}
+		}))
+		require.NoError(t, standby.pollEdge(t.Context(), edge.Client(), edge.URL))
+		edge.Close()
+		require.NoError(t, standby.storeDecisions())
+		for _, s := range []*Standby{standby, f.newStandby(statePath)} {
+			if kbps := s.server.getTopology().Channels[0].Ladder[0]; int(kbps) != c.expectedKbps {
+				t.Errorf("after %+v, the lowest rung is %d", c, kbps)
+			}
 		}
 	}
 }

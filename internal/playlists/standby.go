@@ -11,11 +11,14 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/protocol/message"
@@ -26,7 +29,8 @@ import (
 )
 
 const (
-	// DecisionsPath is where an edge gives the standby the group decisions after the sequences in the parameter "after".
+	// DecisionsPath is where an edge gives the standby the group decisions after the sequences in the parameter "after", and its
+	// deployment unless the parameter "settings" is absent or has the digest of its settings.
 	DecisionsPath = "/v1/group-decisions"
 	// pollInterval is the time by which the standby may list a segment later than an edge.
 	pollInterval    = 200 * time.Millisecond
@@ -36,7 +40,7 @@ const (
 )
 
 // NewDecisionsHandler returns an edge's handler of DecisionsPath. listUpdates takes a sequence for each shard, or fewer.
-func NewDecisionsHandler(listUpdates func(known []uint64) []*message.GroupUpdate) http.HandlerFunc {
+func NewDecisionsHandler(getSettings func() *settings.Settings, listUpdates func(known []uint64) []*message.GroupUpdate) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var known []uint64
 		for _, field := range strings.FieldsFunc(request.URL.Query().Get("after"), func(character rune) bool { return character == ',' }) {
@@ -47,15 +51,19 @@ func NewDecisionsHandler(listUpdates func(known []uint64) []*message.GroupUpdate
 			}
 			known = append(known, sequence)
 		}
+		reply, current := &message.GroupUpdates{Updates: listUpdates(known)}, getSettings()
+		if digest := request.URL.Query().Get("settings"); digest != "" && digest != fmt.Sprint(current.GetDigest()) {
+			reply.DeploymentYaml, reply.SettingsDigest = current.GetMessage().GetDeploymentYaml(), current.GetDigest()
+		}
 		writer.Header().Set("Content-Type", "application/x-protobuf")
-		_, _ = writer.Write(message.Encode(&message.GroupUpdates{Updates: listUpdates(known)}))
+		_, _ = writer.Write(message.Encode(reply))
 	}
 }
 
-// Standby is a CDN's second origin. It copies the edges' decisions, so it lists the same URLs, and holds the last ceilings for as
+// Standby is a CDN's second origin. It copies the edges' decisions and deployment, so it lists the same URLs, and holds the last ceilings for as
 // long as no edge answers. It is no node, and needs none to start.
 type Standby struct {
-	topology  *topology.Topology
+	topology  atomic.Pointer[topology.Topology]
 	statePath string
 	logger    *slog.Logger
 	server    *Server
@@ -64,16 +72,23 @@ type Standby struct {
 	// logs is indexed by ShardID.
 	logs      []group.Log
 	isChanged bool
+	// deploymentYAML and settingsDigest are those of topology, unless that is from the file.
+	deploymentYAML []byte
+	settingsDigest uint64
 }
 
-// NewStandby returns a standby with the decisions in the file at statePath, if that exists.
+// NewStandby returns a standby with the content of the file at statePath, if that exists. t applies until an edge has sent a deployment.
 func NewStandby(t *topology.Topology, statePath string, logger *slog.Logger) *Standby {
-	s := &Standby{topology: t, statePath: statePath, logger: logger, logs: make([]group.Log, len(t.Shards))}
-	s.server = NewServer(func() *topology.Topology { return t }, s.getSchedule)
+	s := &Standby{statePath: statePath, logger: logger, logs: make([]group.Log, len(t.Shards))}
+	s.topology.Store(t)
+	s.server = NewServer(s.topology.Load, s.getSchedule)
 	s.server.source = SourceStandby
 	stored := &message.GroupUpdates{}
 	if err := durable.ReadMessage(vfs.Default, statePath, stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the stored decisions are unreadable, so all groups get the lowest rung until an edge answers", "error", err)
+	}
+	if err := s.applyDeployment(stored); err != nil {
+		logger.Warn("the stored deployment is invalid, so the deployment file applies until an edge answers", "error", err)
 	}
 	s.applyUpdates(stored)
 	return s
@@ -135,10 +150,11 @@ func (s *Standby) pollEdge(ctx context.Context, client *http.Client, edgeURL str
 	for index := range s.logs {
 		known = append(known, strconv.FormatUint(s.logs[index].GetSequence(), 10))
 	}
+	query := fmt.Sprintf("?after=%s&settings=%d", strings.Join(known, ","), s.settingsDigest)
 	s.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, edgeURL+DecisionsPath+"?after="+strings.Join(known, ","), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, edgeURL+DecisionsPath+query, nil)
 	if err != nil {
 		return err
 	}
@@ -155,12 +171,32 @@ func (s *Standby) pollEdge(ctx context.Context, client *http.Client, edgeURL str
 	if err := proto.Unmarshal(body, updates); err != nil {
 		return err
 	}
-	s.applyUpdates(updates)
+	// An edge that is cut off has no newer decisions, and may have outdated settings.
+	if isNewest := s.applyUpdates(updates); !isNewest {
+		return nil
+	}
+	return s.applyDeployment(updates)
+}
+
+func (s *Standby) applyDeployment(updates *message.GroupUpdates) error {
+	if len(updates.DeploymentYaml) == 0 {
+		return nil
+	}
+	deployment, err := config.Parse("the edges' deployment", updates.DeploymentYaml)
+	if err != nil {
+		return err
+	}
+	t := topology.New(deployment)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.logs = sliceutil.Extend(s.logs, max(len(s.logs), len(t.Shards)))
+	s.deploymentYAML, s.settingsDigest, s.isChanged = updates.DeploymentYaml, updates.SettingsDigest, true
+	s.topology.Store(t)
 	return nil
 }
 
-// applyUpdates ignores an edge that is behind another.
-func (s *Standby) applyUpdates(updates *message.GroupUpdates) {
+// applyUpdates ignores an edge that is behind another. isNewest means that it was ahead in some shard.
+func (s *Standby) applyUpdates(updates *message.GroupUpdates) (isNewest bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, update := range updates.Updates {
@@ -170,6 +206,7 @@ func (s *Standby) applyUpdates(updates *message.GroupUpdates) {
 		log := &s.logs[update.Shard]
 		sequence, completeUntil := log.GetSequence(), log.GetCompleteUntil()
 		isNewer := clock.Millis(update.CompleteUntilMs) > completeUntil
+		isNewest = isNewest || isNewer
 		if isNewer && update.AfterSequence == 0 {
 			// Its sequences are lower if the deployment has been bootstrapped again.
 			*log = group.Log{}
@@ -179,11 +216,12 @@ func (s *Standby) applyUpdates(updates *message.GroupUpdates) {
 			s.isChanged = s.isChanged || log.GetSequence() != sequence || completeUntil == 0
 		}
 	}
+	return isNewest
 }
 
 func (s *Standby) storeDecisions() error {
-	stored := &message.GroupUpdates{}
 	s.mutex.Lock()
+	stored := &message.GroupUpdates{DeploymentYaml: s.deploymentYAML, SettingsDigest: s.settingsDigest}
 	for shard := range topology.ShardID(len(s.logs)) {
 		if s.isChanged && s.logs[shard].GetCompleteUntil() != 0 {
 			stored.Updates = append(stored.Updates, s.logs[shard].BuildUpdate(shard, 0))

@@ -28,7 +28,7 @@ func (s *service) mountPlaylists() {
 		requestCount.Inc()
 		s.playlists.ServePlaylist(writer, request, scope)
 	}, pki.Pop))
-	h.Public.Handle("GET "+playlists.DecisionsPath, h.Secrets.RequireToken(playlists.NewDecisionsHandler(func(known []uint64) (updates []*message.GroupUpdate) {
+	h.Public.Handle("GET "+playlists.DecisionsPath, h.Secrets.RequireToken(playlists.NewDecisionsHandler(h.GetSettings, func(known []uint64) (updates []*message.GroupUpdate) {
 		s.do(func(_ clock.Millis, core *edge.Edge) { updates = core.ListGroupUpdates(known) })
 		return updates
 	}), pki.ReadOnly))
