@@ -45,8 +45,9 @@ func runLiveFixture(t *testing.T, test func(t *testing.T, f *liveFixture)) {
 		}
 		f.restorePlaylist(lowPath)
 		f.restorePlaylist(highPath)
+		// Downloads outlive their requests.
+		defer time.Sleep(time.Minute)
 		test(t, f)
-		time.Sleep(time.Minute)
 	})
 }
 
@@ -205,16 +206,16 @@ func TestCeilingAppliesToUnusualDates(t *testing.T) {
 }
 
 // playWithSparseDates has one date in whole seconds, from which the time of a segment follows anew at each reload.
-func (f *liveFixture) playWithSparseDates(afterDecision func()) {
+func (f *liveFixture) playWithSparseDates(beforeReload func()) {
 	f.getDuration = func(string, int) time.Duration { return 1920 * time.Millisecond }
 	f.formatDate = func(_ int, date time.Time, isFirst bool) string {
 		return map[bool]string{true: date.Format(time.RFC3339)}[isFirst]
 	}
 	for decision := range 20 {
 		f.limitFromNow(decision % 2)
-		afterDecision()
 		for range 11 {
 			time.Sleep(490 * time.Millisecond)
+			beforeReload()
 			f.reloadPlaylist()
 		}
 	}
@@ -285,14 +286,62 @@ func TestRequestsAndSegmentsGrowNoCache(t *testing.T) {
 		for number := range 100 {
 			f.request("g0-0-0-0", fmt.Sprintf("/dash/stream-0%d.mpd", number))
 		}
-		if count := len(f.server.packager.files.entries); count != fileCount || count != len(f.topology.Deployment.SharedPlaylists.StreamMaps)+1 {
-			t.Errorf("the cache has %d files, expected the stream maps and %s", count, expectedPath)
+		if count := len(f.server.packager.files.entries); count != fileCount || count != 1 || len(f.server.packager.mapByPlaylist.entries) != 1 {
+			t.Errorf("the cache has %d files, expected only %s", count, expectedPath)
 		}
 		f.expectPlayback(2 * time.Minute)
 		if count := len(f.server.packager.segments.open(highPath).bySequence); count > 3*f.windowLength {
 			t.Errorf("the index has %d segments, for a window of %d", count, f.windowLength)
 		}
 		f.expectProblem("")
+	})
+}
+
+func TestInvalidStreamMapAffectsNoOther(t *testing.T) {
+	runLiveFixture(t, func(_ *testing.T, f *liveFixture) {
+		f.files.Store("/missing.json", "<html>This channel is off air.</html>")
+		f.limitFromNow(0)
+		f.expectCeiling(5 * time.Second)
+		f.files.Store("/streams.json", `{"version": 1, "str`)
+		f.expectCeiling(5 * time.Second)
+		f.expectProblem("")
+		f.request("g0-0-0-0", "/film/index.m3u8")
+		f.expectProblem("missing.json: decode the stream map")
+	})
+}
+
+func TestKnownPlaylistReadsOnlyItsOwnStreamMap(t *testing.T) {
+	runLiveFixture(t, func(t *testing.T, f *liveFixture) {
+		f.expectPlayback(time.Second)
+		f.files.Store("/missing.json", http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("another stream's map was read") }))
+		f.expectPlayback(10 * time.Second)
+	})
+}
+
+func TestSegmentThatFollowsItsPlaylistHasOneURI(t *testing.T) {
+	runLiveFixture(t, func(_ *testing.T, f *liveFixture) {
+		for sequence := range 60 {
+			f.files.Store(fmt.Sprintf("/live/high/%d.m4s", sequence), http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				if writer.Header().Set("Content-Length", "1400"); time.Since(f.startedAt) < time.Duration(2*sequence+3)*time.Second {
+					writer.WriteHeader(http.StatusNotFound)
+				}
+			}))
+		}
+		f.expectCeiling(10 * time.Second)
+		f.restartServer()
+		f.expectCeiling(2 * time.Second)
+	})
+}
+
+func TestStandbyListsALongWindowBeforeItHasAllSizes(t *testing.T) {
+	runLiveFixture(t, func(t *testing.T, f *liveFixture) {
+		f.startedAt, f.windowLength = time.Now().Add(-time.Hour), 1700
+		f.files.Store("/live/high/1798.m4s", strings.Repeat("x", 1400))
+		f.delay.Store(int64(30 * time.Millisecond))
+		f.server.source = SourceStandby
+		if status, body := f.reloadPlaylist(); status != http.StatusOK || !strings.HasSuffix(listURIs(body), "1797.m4s low/1798.m4s 1799.m4s") {
+			t.Errorf("status %d and a playlist that ends with %q, expected that the newest sizes apply", status, body[max(0, len(body)-200):])
+		}
 	})
 }
 

@@ -5,21 +5,17 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/gate/hls"
 )
 
 const (
-	// playlistLifetime and streamMapLifetime are the times for which one read serves all requests.
-	playlistLifetime  = 100 * time.Millisecond
-	streamMapLifetime = 2 * time.Second
+	// playlistLifetime is the time for which one read serves all requests.
+	playlistLifetime = 100 * time.Millisecond
 	// idleTimeout is the time without a request after which a file, an index or a listing is dropped.
 	idleTimeout            = time.Minute
 	maxUnexpectedReadCount = 32
@@ -67,20 +63,27 @@ func (c *cache[K, V]) open(key K) *V {
 	return &c.entries[key].value
 }
 
+// find returns nil unless key has been opened.
+func (c *cache[K, V]) find(key K) *V {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry := c.entries[key]; entry != nil {
+		return &entry.value
+	}
+	return nil
+}
+
 // packager reads the media root over HTTP. Its requests do not grow with the groups.
 type packager struct {
 	client http.Client
-	// files is keyed by URL, and segments by path.
-	files    cache[string, remoteFile]
-	segments cache[string, segmentIndex]
-	// sizeRequests is the semaphore of the requests for segments' sizes.
-	sizeRequests                         chan struct{}
-	queuedSizeCount, unexpectedReadCount atomic.Int64
-
-	routesMutex sync.Mutex
-	// routes is the index of streamMaps.
-	routes     *gate.Routes
-	streamMaps []string
+	// files and streamMaps are keyed by URL, and the other caches by a playlist's path. mapByPlaylist holds strings.
+	files         cache[string, remoteFile]
+	streamMaps    cache[string, streamMap]
+	mapByPlaylist cache[string, atomic.Value]
+	segments      cache[string, segmentIndex]
+	// The sizes of new segments have their own queue, so that they never wait for another playlist's DVR window.
+	newSizes, oldSizes  sizeQueue
+	unexpectedReadCount atomic.Int64
 }
 
 func buildFileURL(origin, path string) string {
@@ -111,57 +114,4 @@ func validatePlaylist(text string) error {
 		return errors.New("the body is neither an HLS playlist nor an MPD")
 	}
 	return nil
-}
-
-// findPlaylist returns the entry of path in the stream maps. It waits for them, until deadline, only if their last contents lack path.
-func (p *packager) findPlaylist(shared config.SharedPlaylists, path string, deadline time.Time) (gate.Playlist, error) {
-	if playlist, err := p.searchStreamMaps(shared, path, time.Time{}); err == nil {
-		return playlist, nil
-	}
-	return p.searchStreamMaps(shared, path, deadline)
-}
-
-// searchStreamMaps is findPlaylist with one look at the maps. An unreadable map keeps its last content, and affects no other.
-func (p *packager) searchStreamMaps(shared config.SharedPlaylists, path string, deadline time.Time) (gate.Playlist, error) {
-	var texts []string
-	var problems []error
-	for _, mapPath := range shared.StreamMaps {
-		source := fileSource{client: &p.client, url: buildFileURL(shared.Origin, "/"+mapPath), lifetime: streamMapLifetime}
-		version := p.files.open(source.url).read(source, deadline, deadline)
-		if version.readAt.IsZero() {
-			version.err = errReading
-		}
-		if version.text != "" {
-			texts = append(texts, version.text)
-		}
-		problems = append(problems, version.err)
-	}
-	routes, err := p.indexStreamMaps(texts)
-	if routes != nil {
-		if playlist, found := routes.FindPlaylist(path); found {
-			return playlist, nil
-		}
-	}
-	if err := errors.Join(append(problems, err)...); err != nil {
-		return gate.Playlist{}, fmt.Errorf("read shared_playlists.stream_maps: %w", err)
-	}
-	return gate.Playlist{}, errNotInStreamMap
-}
-
-// indexStreamMaps returns the previous routes, or nil, with an error.
-func (p *packager) indexStreamMaps(texts []string) (*gate.Routes, error) {
-	p.routesMutex.Lock()
-	defer p.routesMutex.Unlock()
-	if slices.Equal(texts, p.streamMaps) {
-		return p.routes, nil
-	}
-	var files [][]byte
-	for _, text := range texts {
-		files = append(files, []byte(text))
-	}
-	routes, err := gate.ParseRoutes(files...)
-	if err == nil {
-		p.routes, p.streamMaps = routes, texts
-	}
-	return p.routes, err
 }

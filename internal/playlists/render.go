@@ -62,7 +62,8 @@ type rendering struct {
 }
 
 func (r *rendering) renderPlaylist() (text string, err error) {
-	if r.playlist, err = r.packager.findPlaylist(r.topology.Deployment.SharedPlaylists, r.path, r.getDeadline()); err != nil {
+	var mapPath string
+	if r.playlist, mapPath, err = r.packager.findPlaylist(r.topology.Deployment.SharedPlaylists, r.path, r.getDeadline()); err != nil {
 		return "", err
 	}
 	var found bool
@@ -70,7 +71,13 @@ func (r *rendering) renderPlaylist() (text string, err error) {
 		return "", fmt.Errorf("%w: the stream map's channel %q is not in the deployment", errNotShared, r.playlist.Channel)
 	}
 	r.prefetchPlaylist(r.findCeilingKbps(r.schedule.Now))
-	if text, err = r.readRequestedPlaylist(); err != nil {
+	if r.hasExpectedNumbers() {
+		r.packager.recordStreamMap(r.path, mapPath)
+		text, err = r.readRequestedPlaylist()
+	} else {
+		text, err = r.packager.readUnexpectedFile(r.buildSource(r.path))
+	}
+	if err != nil {
 		return "", err
 	}
 	switch {
@@ -107,9 +114,6 @@ func (r *rendering) readPlaylist(path string) fileVersion {
 
 // readRequestedPlaylist returns the last good version while that is recent.
 func (r *rendering) readRequestedPlaylist() (string, error) {
-	if !r.hasExpectedNumbers() {
-		return r.packager.readUnexpectedFile(r.buildSource(r.path))
-	}
 	version := r.readPlaylist(r.path)
 	if !version.isRecent() {
 		return "", cmp.Or(version.err, errReading)
@@ -249,7 +253,14 @@ func (r *rendering) limitOversizedSegments(playlist *hls.MediaPlaylist, index *s
 	if ladder := r.playlist.Ladder; len(ladder) == 1 || ladder[len(ladder)-1].MeanSegmentBytes == 0 {
 		return ceilingsKbps
 	}
-	byteCounts, readCount := r.packager.listSizes(r.topology.Deployment.SharedPlaylists.Origin, playlist, index, records, r.getDeadline())
+	r.prefetchPlaylist(r.playlist.Ladder[len(r.playlist.Ladder)-2].Kbps)
+	isLive := !playlist.HasEnded() && r.schedule.Now-r.getPublicationTime(records[len(records)-1].end) <= maxDateLag
+	sizeReads := r.packager.startSizeReads(r.topology.Deployment.SharedPlaylists.Origin, playlist, index, records, isLive)
+	if r.source != SourceStandby {
+		waitForAll(sizeReads[:getMinListedCount(playlist)], r.getDeadline())
+	}
+	waitForAll(sizeReads, r.startedAt.Add(recentTimeout))
+	byteCounts, readCount := listSizes(records, sizeReads)
 	// After the standby, only the packager's playlist is left, which differs in more URLs than one with unknown sizes.
 	if r.source != SourceStandby || readCount >= getMinListedCount(playlist) {
 		ceilingsKbps = ceilingsKbps[:min(len(ceilingsKbps), readCount)]

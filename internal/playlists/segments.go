@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kiwara.example/steer/internal/gate/hls"
@@ -21,6 +22,10 @@ const (
 	// those that wait for their turn.
 	maxSizeRequestCount = 32
 	maxQueuedSizeCount  = 8192
+	// newSegmentCount is the number of a playlist's last segments whose sizes do not queue behind older ones.
+	newSegmentCount = 8
+	// uploadTimeout is the time by which a segment may reach the origin after the playlist that lists it.
+	uploadTimeout = 2 * time.Second
 	// maxDateError is the most by which a segment's time varies between reloads, if it follows from an earlier date in whole seconds.
 	maxDateError = 2 * time.Second
 )
@@ -30,6 +35,14 @@ const (
 type segmentIndex struct {
 	mutex      sync.Mutex
 	bySequence map[int64]*segmentRecord
+	// hasSizes means that the packager has answered a request for the size of some segment.
+	hasSizes atomic.Bool
+}
+
+// sizeQueue has a semaphore for its requests, and the number of sizes that it has yet to read.
+type sizeQueue struct {
+	slots  chan struct{}
+	length atomic.Int64
 }
 
 type segmentRecord struct {
@@ -73,16 +86,23 @@ func (x *segmentIndex) listRecords(playlist *hls.MediaPlaylist, ends []time.Time
 	return records, hasGrown
 }
 
-// listSizes returns the bytes of each segment of playlist, or 0 if those have not been read by deadline. The first readCount have been.
-func (p *packager) listSizes(origin string, playlist *hls.MediaPlaylist, index *segmentIndex, records []*segmentRecord, deadline time.Time) (byteCounts []int64, readCount int) {
+// waitForAll returns once all of reads are closed, or at deadline.
+func waitForAll(reads []<-chan struct{}, deadline time.Time) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	byteCounts = make([]int64, len(records))
-	for position, sizeRead := range p.startSizeReads(origin, playlist, index, records) {
+	for _, read := range reads {
 		select {
-		case <-sizeRead:
+		case <-read:
 		case <-ctx.Done():
+			return
 		}
+	}
+}
+
+// listSizes returns the bytes of each of records, or 0 if those have not been read yet. The first readCount have been.
+func listSizes(records []*segmentRecord, sizeReads []<-chan struct{}) (byteCounts []int64, readCount int) {
+	byteCounts = make([]int64, len(records))
+	for position, sizeRead := range sizeReads {
 		select {
 		case <-sizeRead:
 			byteCounts[position] = records[position].byteCount
@@ -95,54 +115,70 @@ func (p *packager) listSizes(origin string, playlist *hls.MediaPlaylist, index *
 	return byteCounts, readCount
 }
 
-// startSizeReads returns the sizeRead of each of records, up to the first for which the queue has no room.
-func (p *packager) startSizeReads(origin string, playlist *hls.MediaPlaylist, index *segmentIndex, records []*segmentRecord) (sizeReads []<-chan struct{}) {
+// startSizeReads returns the sizeRead of each of records, which is nil if its queue has no room. The newest start first, since players need those.
+func (p *packager) startSizeReads(origin string, playlist *hls.MediaPlaylist, index *segmentIndex, records []*segmentRecord, isLive bool) (sizeReads []<-chan struct{}) {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
-	for position, record := range records {
+	sizeReads = make([]<-chan struct{}, len(records))
+	for position, record := range slices.Backward(records) {
+		queue := &p.oldSizes
+		if position >= len(records)-newSegmentCount {
+			queue = &p.newSizes
+		}
 		switch segment := &playlist.Segments[position]; {
 		case record.sizeRead != nil:
 		case !hls.IsRelative(segment.URI) || segment.GetRangeLength() != 0 || segment.IsGap():
 			record.byteCount, record.sizeRead = segment.GetRangeLength(), make(chan struct{})
 			close(record.sizeRead)
-		case p.queuedSizeCount.Load() >= maxQueuedSizeCount:
-			return sizeReads
-		default:
-			p.queuedSizeCount.Add(1)
+		case queue.length.Load() < maxQueuedSizeCount:
+			queue.length.Add(1)
 			record.sizeRead = make(chan struct{})
 			fileURL := buildFileURL(origin, hls.ResolvePath(playlist.Path, segment.URI))
+			mayBeUploading := isLive && position >= len(records)-maxDelayedSegmentCount
 			go func() {
-				record.byteCount = p.requestSize(fileURL)
-				p.queuedSizeCount.Add(-1)
+				record.byteCount = p.readSize(queue, index, fileURL, mayBeUploading)
+				queue.length.Add(-1)
 				close(record.sizeRead)
 			}()
 		}
-		sizeReads = append(sizeReads, record.sizeRead)
+		sizeReads[position] = record.sizeRead
 	}
 	return sizeReads
 }
 
-// requestSize repeats a request that gets no answer or a server error. Any other status is the same for every edge.
-func (p *packager) requestSize(fileURL string) int64 {
-	p.sizeRequests <- struct{}{}
-	defer func() { <-p.sizeRequests }()
-	client := p.client
-	client.Timeout = sizeTimeout
-	for attempt := range sizeAttemptCount {
-		if attempt > 0 {
-			time.Sleep(sizeRetryInterval)
+// readSize repeats a request that gets no answer or a server error. It also waits for a missing segment that may still be on its way to the
+// origin, if that has the playlist's other segments. Any other status is the same for every edge.
+func (p *packager) readSize(queue *sizeQueue, index *segmentIndex, fileURL string, mayBeUploading bool) int64 {
+	uploadDeadline := time.Now().Add(uploadTimeout)
+	for failureCount := 0; ; {
+		status, byteCount := p.requestSize(queue, fileURL)
+		isMissing := (status == http.StatusNotFound || status == http.StatusForbidden) && mayBeUploading && time.Now().Before(uploadDeadline)
+		if status == http.StatusOK {
+			index.hasSizes.Store(true)
+			return byteCount
+		} else if status == 0 || status >= http.StatusInternalServerError {
+			if failureCount++; failureCount == sizeAttemptCount {
+				return 0
+			}
+		} else if !isMissing {
+			return 0
 		}
-		response, err := client.Head(fileURL)
-		if err != nil {
-			continue
-		}
-		_ = response.Body.Close()
-		if response.StatusCode == http.StatusOK {
-			return response.ContentLength
-		}
-		if response.StatusCode < http.StatusInternalServerError {
-			break
+		if time.Sleep(sizeRetryInterval); isMissing && !index.hasSizes.Load() {
+			return 0
 		}
 	}
-	return 0
+}
+
+// requestSize returns the status 0 if there is no response.
+func (p *packager) requestSize(queue *sizeQueue, fileURL string) (status int, byteCount int64) {
+	queue.slots <- struct{}{}
+	defer func() { <-queue.slots }()
+	client := p.client
+	client.Timeout = sizeTimeout
+	response, err := client.Head(fileURL)
+	if err != nil {
+		return 0, 0
+	}
+	_ = response.Body.Close()
+	return response.StatusCode, response.ContentLength
 }

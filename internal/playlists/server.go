@@ -53,7 +53,8 @@ type Server struct {
 func NewServer(getTopology func() *topology.Topology, requestSchedule func(group.ID, topology.PopID) group.Schedule) *Server {
 	s := &Server{getTopology: getTopology, requestSchedule: requestSchedule, source: SourceEdge}
 	s.packager.client.Timeout = readTimeout
-	s.packager.sizeRequests = make(chan struct{}, maxSizeRequestCount)
+	s.packager.newSizes.slots = make(chan struct{}, maxSizeRequestCount)
+	s.packager.oldSizes.slots = make(chan struct{}, maxSizeRequestCount)
 	return s
 }
 
