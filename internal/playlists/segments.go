@@ -156,7 +156,7 @@ func (p *packager) readSize(queue *sizeQueue, index *segmentIndex, fileURL strin
 		if status == http.StatusOK {
 			index.hasSizes.Store(true)
 			return byteCount
-		} else if status == 0 || status >= http.StatusInternalServerError {
+		} else if status == 0 || status >= http.StatusInternalServerError && status != http.StatusNotImplemented {
 			if failureCount++; failureCount == sizeAttemptCount {
 				return 0
 			}

@@ -52,7 +52,10 @@ type Server struct {
 // NewServer returns a server whose playlists follow the results of requestSchedule.
 func NewServer(getTopology func() *topology.Topology, requestSchedule func(group.ID, topology.PopID) group.Schedule) *Server {
 	s := &Server{getTopology: getTopology, requestSchedule: requestSchedule, source: SourceEdge}
-	s.packager.client.Timeout = readTimeout
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	// Otherwise most requests for a DVR window's sizes would need a handshake.
+	transport.MaxIdleConnsPerHost = 2 * maxSizeRequestCount
+	s.packager.client = http.Client{Transport: transport, Timeout: readTimeout}
 	s.packager.newSizes.slots = make(chan struct{}, maxSizeRequestCount)
 	s.packager.oldSizes.slots = make(chan struct{}, maxSizeRequestCount)
 	return s
