@@ -74,8 +74,14 @@ func (m *meter) readLog(id topology.PopID, completeUntil clock.Millis, logs *lin
 	pop := &m.pops[id]
 	readings := slices.Concat(pop.readings, pop.queue, pop.logReadings)
 	if len(readings) == 0 || readings[len(readings)-1].MeterEpoch != logEpoch {
-		m.recordReading(&message.MeterReading{Pop: uint32(id), MeteredAtMs: int64(completeUntil), MeterEpoch: logEpoch,
-			CumulativeBytes: pop.loggedBytes, CumulativeRequests: pop.loggedRequests})
+		m.recordReading(&message.MeterReading{Pop: uint32(id), MeteredAtMs: int64(completeUntil), MeterEpoch: logEpoch})
+		// The log's counter starts there, with the lines that have arrived early.
+		pop.loggedBytes, pop.loggedRequests = 0, 0
+		for window := m.model.Topology.Windows.WindowAt(completeUntil); window <= m.model.Topology.Windows.WindowAt(m.checkpoint)+1; window++ {
+			key := linesample.Key{Window: window, Pop: id}
+			all, earlier := m.sumLogsUntil(key, spending.Forever), m.sumLogsUntil(key, completeUntil)
+			pop.loggedBytes, pop.loggedRequests = pop.loggedBytes+all.LoggedBytes-earlier.LoggedBytes, pop.loggedRequests+all.LoggedRequests-earlier.LoggedRequests
+		}
 		return
 	}
 	next := proto.CloneOf(readings[len(readings)-1])

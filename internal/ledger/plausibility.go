@@ -87,7 +87,7 @@ func (m *meter) isNewCounter(id topology.PopID, previous, next *message.MeterRea
 
 // isReset reports whether the difference of two readings is no measure of the bytes between them.
 func isReset(previous, next *message.MeterReading) bool {
-	if hasRestarted(previous, next) || (previous.MeterEpoch == logEpoch) != (next.MeterEpoch == logEpoch) {
+	if hasRestarted(previous, next) || changesSource(previous, next) {
 		return true
 	}
 	return !couldHaveSent(previous, next, next.CumulativeBytes-previous.CumulativeBytes, maxCounterDelay)
@@ -99,9 +99,14 @@ func hasRestarted(previous, next *message.MeterReading) bool {
 	return isAnnounced && couldHaveSent(previous, next, next.CumulativeBytes, 0)
 }
 
-// countsFromZero is hasRestarted, except for a change between a log and a counter, each of which has earlier bytes.
+// changesSource reports whether one of the readings is from a log, and the other from a counter.
+func changesSource(previous, next *message.MeterReading) bool {
+	return (previous.MeterEpoch == logEpoch) != (next.MeterEpoch == logEpoch)
+}
+
+// countsFromZero is hasRestarted, except for a new source, which has earlier bytes too.
 func countsFromZero(previous, next *message.MeterReading) bool {
-	return hasRestarted(previous, next) && previous.MeterEpoch != logEpoch && next.MeterEpoch != logEpoch
+	return hasRestarted(previous, next) && !changesSource(previous, next)
 }
 
 // couldHaveSent reports whether the PoP can send byteCount in the time between two readings, plus extraTime.

@@ -59,10 +59,9 @@ func (m *meter) applyReadings(id topology.PopID) {
 				next.CumulativeRequests = previous.CumulativeRequests
 			}
 		case isNewCounter:
-			isRestart := previous != nil && countsFromZero(previous, next)
 			gap := m.beginGap(id, from, until)
 			pop.readings, pop.stalledSince, pop.stuckFrom = nil, 0, 0
-			m.applyReset(id, from, next, isRestart)
+			m.applyReset(id, from, previous, next)
 			m.recordGap(gap, true)
 		default:
 			cost := m.computeHighestCost(id, from, until, previous, next)
@@ -87,8 +86,8 @@ func (m *meter) applyReadings(id topology.PopID) {
 }
 
 // applyReset handles a PoP's first reading, for which from is 0, and the first of a new counter. The bytes between
-// from and the reset are on no counter, so their estimate becomes final. isRestart means that next counts from 0.
-func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.MeterReading, isRestart bool) {
+// from and the reset are on no counter, so their estimate becomes final.
+func (m *meter) applyReset(id topology.PopID, from clock.Millis, previous, next *message.MeterReading) {
 	until := clock.Millis(next.MeteredAtMs)
 	estimated := m.finalizeEstimates(id, from, until, math.MaxInt64)
 	if from > m.getWindowStart() {
@@ -101,7 +100,7 @@ func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.M
 		earlier := slices.DeleteFunc(m.pops[id].earlierReadings, func(r *message.MeterReading) bool { return r.MeteredAtMs >= next.MeteredAtMs })
 		m.replayReadings(id, append(earlier, next), until)
 		m.pops[id].earlierReadings = nil
-	case isRestart:
+	case countsFromZero(previous, next):
 		cost := m.computeHighestCost(id, from, until, nil, next)
 		m.recordProviderSpend(id, from, until, nil, next)
 		// Once the PoP's capacity has confirmed it, the new counter also shows what no edge was charged for.
@@ -112,7 +111,7 @@ func (m *meter) applyReset(id topology.PopID, from clock.Millis, next *message.M
 			}
 			m.addBound(window, id, max(cost-estimated, 0))
 		}
-	default:
+	case !changesSource(previous, next):
 		m.pops[id].implausibleAt = m.checkpoint
 	}
 }
@@ -198,7 +197,9 @@ func (m *meter) recordShortfall(id topology.PopID, from, until clock.Millis, cos
 	measuredFrom := min(from-2*ratePeriod, clock.Millis(pop.readings[0].MeteredAtMs))
 	measured := pop.charges.sumFields(measuredFrom, from).modeled.RateOver(from - measuredFrom).FractionalCostOver(until - comparedFrom)
 	unseen := money.Rate(min(0, pop.usage.offsetRate-pop.usage.shiftedRate)).FractionalCostOver(until - comparedFrom)
-	if until-comparedFrom <= 2*ratePeriod || money.Fractional(cost) >= minUseShare*(expected.used+max(0, min(expected.modeled, measured)+unseen)) {
+	// A use that has just begun is within the delay of the reports.
+	settled := pop.charges.sumFields(comparedFrom, until-2*ratePeriod)
+	if settled.used+settled.modeled == 0 || money.Fractional(cost) >= minUseShare*(expected.used+max(0, min(expected.modeled, measured)+unseen)) {
 		return false
 	}
 	pop.implausibleAt = m.checkpoint

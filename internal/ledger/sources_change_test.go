@@ -265,3 +265,34 @@ func TestLateCounterThatSticksAcrossABoundaryIsReportedOnce(t *testing.T) {
 	w.runUntil(400)
 	requireWithin(t, "reported spend / bill", w.computeReportedRatio(0), 0.99, 1.01)
 }
+
+func TestCompleteLogUnderLogDelayIsNotDoubtful(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay                    time.Duration
+		setSecond, readingSecond float64
+	}{
+		"set within the window": {20 * time.Second, 130, 300}, "long": {200 * time.Second, 0, 300}, "before a first reading": {20 * time.Second, 0, 100},
+	} {
+		w := newSourcesWorld(t, 1, 10*time.Minute)
+		w.viewers = nil
+		w.setSources(false, true)
+		for id := range w.sources {
+			w.sources[id].logLag = 10 * clock.Second
+		}
+		for second := range 300 {
+			switch w.runUntil(float64(second)); float64(second) {
+			case test.setSecond:
+				w.setLogDelays(test.delay)
+			case 20:
+				w.addViewers(30)
+			case test.readingSecond:
+				w.setSources(true, true)
+			}
+			if pops := w.getLedgerStatus().DoubtfulMeterPops; len(pops) > 0 {
+				t.Errorf("%s: DoubtfulMeterPops is %v at %d s, expected none", name, pops, second)
+				break
+			}
+		}
+		requireWithin(t, name+": counted spend / bill", w.computeCountedRatio(), 1, 1.15)
+	}
+}

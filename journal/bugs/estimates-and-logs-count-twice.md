@@ -12,7 +12,7 @@ The opposite error had the same cause. If logs took over from a counter within a
 
 **Fix.** [Each PoP has its own bound, and the gaps of its counter](../pop-spend.md).
 
-**Tests.** `TestChangeOfAPopsSourcesCountsEachByteOnce` (all 14 cases fail without the fixes), `TestReadingsAfterARestoreReplaceItsEstimate`, and `TestSpendCoversTheBillAndCountsEachByteOnce` (15 of 40 seeds).
+**Tests.** `TestChangeOfAPopsSourcesCountsEachByteOnce` (its first 14 cases all failed without the fixes), `TestReadingsAfterARestoreReplaceItsEstimate`, and `TestSpendCoversTheBillAndCountsEachByteOnce` (15 of 40 seeds).
 On real processes the spend is 60% before and after a first reading, and 62% and 66% around a restore. All joiners play.
 
 **Cost.** A declared PoP's entry in an open window has one more number and up to 16 gaps. In the window of a change of source, `steer spend` divides the logs by time, within the error of their sample.

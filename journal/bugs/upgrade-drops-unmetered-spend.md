@@ -1,9 +1,10 @@
 # An upgrade dropped the spend that no meter showed
 
-**Found by** a model-run test of upgrades. An audit of the stored fields then found the losses from 5a9f0395.
+**Found by** a model-run test of upgrades. An audit of the stored fields, and an independent test, then found the losses from 5a9f0395.
 
 **Symptom.** After an upgrade in the middle of a window, `spent_dollars` fell from 2.00 to 0.14 for a PoP without readings (from a8c4d8d), and from 2.02 to 0.41 for a stuck counter
-(from c799ea53). The bill reached 132 to 136% of the cap. `steer audit replay` printed the ledger records of 5a9f0395 without four of their fields.
+(from c799ea53). The bill reached 132 to 136% of the cap. From 5a9f0395, the seats of `reserve_worst_case` were lost, and the bill reached 118%.
+`steer audit replay` printed the ledger records of 5a9f0395 without four of their fields.
 
 **Cause.** The fields in which those releases kept their estimates had been reserved, and the lower bound of the meters then won against the stored bound. Every stored fixture had working meters.
 
@@ -24,6 +25,6 @@
 
 **Tests.** `TestWindowKeepsTheSpendThatNoMeterShows` opens what each release stored with a metered, an unmetered, a stuck, a retired and a logs-only PoP, and a dead edge. Before the fix it counted 17%, 15% and 39%
 of what 977fe45, a8c4d8d and c799ea53 had. `TestEveryStoredFieldIsReadOrHasAReasonNotToBe` fails when a field of any fixture is reserved without an entry in its table.
-`TestStoredLogsVerifyAndReplayUnchanged` now has data of 5a9f0395, with ceiling groups. On real processes, the two upgrades now bill 90% and 93% of the cap.
+`TestStoredLogsVerifyAndReplayUnchanged` now has data of 5a9f0395, with ceiling groups. On real processes, the three upgrades now bill 90%, 93% and 94% of the cap.
 
 **Cost.** A PoP without readings is charged its last rate for the time of the upgrade, even if its viewers have left.
