@@ -13,7 +13,6 @@ import (
 
 	"kiwara.example/steer/internal/admin/invoice"
 	"kiwara.example/steer/internal/admin/status"
-	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/node"
@@ -29,7 +28,6 @@ type InvoiceQuery struct {
 func (s *server) getInvoices(ctx context.Context, query *InvoiceQuery) ([]invoice.Invoice, error) {
 	var instant time.Time
 	s.host.Do(func(now clock.Millis, _ *node.Node) { instant = now.Time() })
-	month := func(contract *config.Contract) (start, end time.Time) { return contract.FindBillingMonth(instant) }
 	if query.Month != "" {
 		first, err := time.Parse("2006-1", query.Month)
 		if err != nil {
@@ -39,15 +37,12 @@ func (s *server) getInvoices(ctx context.Context, query *InvoiceQuery) ([]invoic
 			return nil, huma.Error422UnprocessableEntity(fmt.Sprintf("month %s starts before %s, and older spend is not retained", query.Month, oldest.Format(time.DateOnly)))
 		}
 		instant = first
-		month = func(contract *config.Contract) (start, end time.Time) {
-			return contract.GetBillingMonth(first.Year(), first.Month())
-		}
 	}
-	periods, _, err := s.listSpendPeriods(ctx, &SpendQuery{From: instant.AddDate(0, 0, -31), Until: instant.AddDate(0, 2, 0)})
+	periods, _, err := s.listSpendPeriods(ctx, &SpendQuery{From: instant.AddDate(0, 0, -62), Until: instant.AddDate(0, 2, 0)})
 	if err != nil {
 		return nil, err
 	}
-	return invoice.List(s.listVersions(), periods, month)
+	return invoice.List(s.listVersions(), periods, invoice.Month{Instant: instant, IsCurrent: query.Month == ""})
 }
 
 // GetInvoices returns each provider's invoice of a billing month.

@@ -33,8 +33,31 @@ type Line struct {
 	Dollars  float64 `json:"dollars"`
 }
 
-// Month selects a billing month of each contract.
-type Month func(*config.Contract) (start, end time.Time)
+// Month selects a billing month of each provider.
+type Month struct {
+	Instant time.Time
+	// IsCurrent selects the billing month that contains Instant, instead of the one that starts in its calendar month.
+	IsCurrent bool
+}
+
+// findBounds takes each bound from the billing_day at the start of its calendar month. So the months are adjacent, and a change
+// leaves each month that has ended as it was.
+func (m Month) findBounds(findContract func(time.Time) (*config.Contract, error)) (start, end time.Time, err error) {
+	var bounds [3]time.Time
+	year, month, _ := m.Instant.UTC().Date()
+	for index := range bounds {
+		first := time.Date(year, month+time.Month(index-1), 1, 0, 0, 0, 0, time.UTC)
+		contract, err := findContract(first)
+		if err != nil {
+			return start, end, err
+		}
+		bounds[index], _ = contract.GetBillingMonth(first.Year(), first.Month())
+	}
+	if m.IsCurrent && m.Instant.Before(bounds[1]) {
+		return bounds[0], bounds[1], nil
+	}
+	return bounds[1], bounds[2], nil
+}
 
 // List returns the invoice of each provider that existed in month. versions are those of settings.History.Snapshot, and periods
 // include the month's.
@@ -53,15 +76,30 @@ func List(versions []*message.Settings, periods []*message.SpendPeriod, month Mo
 	}
 	invoices := []Invoice{}
 	for index, provider := range current.Topology.Deployment.Providers {
-		_, end := month(&provider.Contract)
+		// findContract returns the provider's contract before instant, or else its first.
+		findContract := func(instant time.Time) (*config.Contract, error) {
+			for _, number := range listMonthVersions(versions, instant, time.UnixMilli(math.MaxInt64)) {
+				decoded, err := decodeVersion(number)
+				if err != nil {
+					return nil, err
+				}
+				if providers := decoded.Topology.Deployment.Providers; index < len(providers) {
+					return &providers[index].Contract, nil
+				}
+			}
+			return &provider.Contract, nil
+		}
+		start, end, err := month.findBounds(findContract)
+		if err != nil {
+			return nil, err
+		}
 		number := listMonthVersions(versions, end, end)[0]
 		applied, err := decodeVersion(number)
 		if err != nil {
 			return nil, err
 		}
 		if providers := applied.Topology.Deployment.Providers; index < len(providers) {
-			invoice := Invoice{Provider: provider.Name, SettingsVersion: number}
-			invoice.MonthStart, invoice.MonthEnd = month(&providers[index].Contract)
+			invoice := Invoice{Provider: provider.Name, MonthStart: start, MonthEnd: end, SettingsVersion: number}
 			used := sumUsage(periods, index, invoice.MonthStart, invoice.MonthEnd)
 			for _, version := range listMonthVersions(versions, invoice.MonthStart, invoice.MonthEnd) {
 				other, err := decodeVersion(version)

@@ -1,6 +1,7 @@
 package invoice
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -50,7 +51,7 @@ func TestPastMonthKeepsItsContract(t *testing.T) {
 		{FromMs: getMillis(time.July, 15), ProviderBytes: []int64{1001e9}, ProviderMicros: []int64{2e6}},
 	}
 	for month, expected := range map[time.Month][2]float64{time.June: {101, 0}, time.July: {202, 7}} {
-		invoices, err := List(versions, periods, func(c *config.Contract) (start, end time.Time) { return c.GetBillingMonth(2030, month) })
+		invoices, err := List(versions, periods, Month{Instant: time.Date(2030, month, 1, 0, 0, 0, 0, time.UTC)})
 		require.NoError(t, err)
 		if [2]float64{invoices[0].Dollars, invoices[1].Dollars} != expected {
 			t.Errorf("%v has the invoices %+v, expected the totals %v", month, invoices, expected)
@@ -75,10 +76,38 @@ func TestChangedFeeRepricesNoEarlierRequest(t *testing.T) {
 		{FromMs: june.AddDate(0, 1, 0).UnixMilli(), ProviderBytes: []int64{1e12}, ProviderRequests: []int64{5e6}, ProviderMicros: []int64{12e6}},
 	}
 	for month, expected := range map[time.Month][]float64{time.June: {7}, time.July: {2, 10}} {
-		invoices, err := List(versions, periods, func(c *config.Contract) (start, end time.Time) { return c.GetBillingMonth(2030, month) })
+		invoices, err := List(versions, periods, Month{Instant: time.Date(2030, month, 1, 0, 0, 0, 0, time.UTC)})
 		require.NoError(t, err)
 		if !slices.EqualFunc(invoices[0].Lines, expected, func(line Line, dollars float64) bool { return line.Dollars == dollars }) {
 			t.Errorf("%v has the lines %+v, expected the amounts %v", month, invoices[0].Lines, expected)
 		}
+	}
+}
+
+func TestEachDayIsOnOneInvoiceWhateverChangesTheBillingDay(t *testing.T) {
+	deployment, err := config.Load("../../config/testdata/deployment.yaml")
+	require.NoError(t, err)
+	random := rand.New(rand.NewPCG(1, 1))
+	january := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	var versions []*message.Settings
+	var previous Invoice
+	for changedAt := january; changedAt.Year() == 2030; changedAt = changedAt.AddDate(0, 0, 1+random.IntN(40)) {
+		deployment.Providers[0].Contract = config.Contract{BillingDay: 1 + random.IntN(28)}
+		data, err := deployment.Marshal()
+		require.NoError(t, err)
+		versions = append(versions, &message.Settings{Version: uint64(len(versions) + 1), ChangedAtMs: changedAt.UnixMilli(), DeploymentYaml: data})
+		invoices, err := List(versions, nil, Month{Instant: changedAt, IsCurrent: true})
+		require.NoError(t, err)
+		if current := invoices[0]; changedAt.Before(current.MonthStart) || !changedAt.Before(current.MonthEnd) {
+			t.Errorf("the current month on %v is %+v", changedAt, current)
+		}
+	}
+	for month := range 13 {
+		invoices, err := List(versions, nil, Month{Instant: january.AddDate(0, month, 0)})
+		require.NoError(t, err)
+		if month > 0 && !invoices[0].MonthStart.Equal(previous.MonthEnd) {
+			t.Errorf("%+v follows %+v", invoices[0], previous)
+		}
+		previous = invoices[0]
 	}
 }
