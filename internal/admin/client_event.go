@@ -44,6 +44,13 @@ func (c *Client) GetEvent(ctx context.Context, from, until time.Time) (*export.E
 	if event.Comparisons = cluster.EarlierComparisons; cluster.Comparison != nil {
 		event.Comparisons = slices.Insert(event.Comparisons, 0, *cluster.Comparison)
 	}
+	versions, err := c.GetHistory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(versions, func(version Version) bool { return version.Version == 1 }); index >= 0 {
+		event.StartedAt = clock.FromTime(versions[index].ChangedAt)
+	}
 	// The settings come last, so that they have every name that the others refer to.
 	version, err := c.GetSettings(ctx, 0)
 	if err != nil {

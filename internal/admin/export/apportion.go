@@ -11,6 +11,8 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+const bytesPerKilobit = 125
+
 // Amount is metered delivery.
 type Amount struct {
 	ByteCount int64
@@ -109,6 +111,7 @@ func (e *Event) apportionSpend(windows []Spend) spendByMinute {
 			result.findOrCreate(first, spend.Provider).unattributed.add(spend.Amount)
 			continue
 		}
+		e.weighUnrecordedStart(spend, weights)
 		for index, part := range divideAmount(spend.Amount, weights) {
 			if part == (Amount{}) {
 				continue
@@ -121,6 +124,20 @@ func (e *Event) apportionSpend(windows []Spend) spendByMinute {
 		}
 	}
 	return result
+}
+
+// weighUnrecordedStart gives the minutes of spend before the first record, as after a restore, the bytes that the later
+// weights do not explain. No record shows their rate.
+func (e *Event) weighUnrecordedStart(spend Spend, weights []weight) {
+	var recorded weight
+	for _, w := range weights {
+		recorded = weight{recorded.kilobits + w.kilobits, recorded.cost + w.cost}
+	}
+	first, from, until := minutes.Truncate(spend.From), max(spend.From, e.StartedAt), clock.Millis(e.Summaries[0].StartMs)
+	unexplained := recorded.scale(max(0, float64(spend.ByteCount)/bytesPerKilobit/recorded.kilobits-1))
+	for start := minutes.Truncate(from); start < until && from < until; start += clock.Minute {
+		weights[2*((start-first)/clock.Minute)+1] = unexplained.scale(float64(start+clock.Minute-max(start, from)) / float64(until-from))
+	}
 }
 
 func (e *Event) findSummary(start clock.Millis) (index int, found bool) {

@@ -20,8 +20,8 @@ type Event struct {
 	Topology *topology.Topology
 	// From and Until select the minutes that start in [From, Until).
 	From, Until clock.Millis
-	// Now is the time of Spend.
-	Now clock.Millis
+	// Now is the time of Spend. StartedAt is that of the deployment's first settings, or 0.
+	Now, StartedAt clock.Millis
 	// Spend has the budget windows that overlap the selected minutes, and Summaries at least the minutes of those. Both are ordered by time.
 	Spend     []Spend
 	Summaries []*message.MinuteSummary

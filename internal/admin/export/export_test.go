@@ -110,6 +110,30 @@ func TestSpendOfUnrecordedMinutesIsUnattributed(t *testing.T) {
 	}
 }
 
+func TestSpendBeforeTheFirstRecordIsUnattributed(t *testing.T) {
+	// Each recorded minute explains 30 MB.
+	for startedAt, expected := range map[clock.Millis][5]int64{
+		0:                            {20e6, 20e6, 20e6, 30e6, 30e6},
+		startTime + 90*clock.Second:  {0, 20e6, 40e6, 30e6, 30e6},
+		startTime + 190*clock.Second: {0, 0, 0, 60e6, 60e6},
+	} {
+		event := newSteadyEvent(t, 3, 4)
+		event.Now, event.StartedAt = startTime+5*clock.Minute, startedAt
+		event.Spend = []Spend{{startTime, startTime + clock.Hour, 0, Amount{120e6, 1200}}}
+		var actual [5]int64
+		for _, row := range listRows(t, event) {
+			index := (clock.Millis(row.MinuteMs) - startTime) / clock.Minute
+			actual[index] += row.ByteCount
+			if (row.SpendBasis == basisUnattributed) != (index < 3) {
+				t.Errorf("minute %d has the basis %s", index, row.SpendBasis)
+			}
+		}
+		if actual != expected {
+			t.Errorf("a deployment that started at %d has the bytes %v, expected %v", startedAt, actual, expected)
+		}
+	}
+}
+
 func TestAdjacentRangesAddUpToTheSpendOfAnyWindows(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 100 {
