@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/admin/minutes"
+	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/launcher/launchertest"
@@ -48,6 +49,28 @@ func drawMinute(t *topology.Topology, start clock.Millis, random *rand.Rand) min
 		}
 	}
 	return minutes.NewMinute(&message.MinuteSummary{StartMs: int64(start), PartCount: 12, Coverage: 1, ObservedShare: 1}, cells)
+}
+
+func TestSuccessorHasTheMinutesOfALedgerWhoseRemovalIsComplete(t *testing.T) {
+	t.Parallel()
+	o := startIdleCluster(t)
+	start := minutes.Truncate(clock.FromTime(time.Now())) - clock.Hour
+	o.cluster.GetProcess("ledger-1").Kill()
+	store, err := minutes.OpenStore(vfs.Default, filepath.Join(o.cluster.GetDataDirectory("ledger-1"), datadir.MinuteDirectory))
+	require.NoError(t, err)
+	require.NoError(t, store.Write(drawMinute(topology.New(o.deployment), start, rand.New(rand.NewPCG(1, 1)))))
+	require.NoError(t, o.cluster.Start("ledger-1"))
+	o.waitForReplicas()
+	o.findNode("ledger-1").Name = "successor"
+	o.assignNewAddresses("successor")
+	o.run("init")
+	o.waitForCommand("settings", "apply", "--reason", "test")
+	require.NoError(t, o.cluster.Start("successor"))
+	o.waitForStatus("the removal is complete", func(c *status.Cluster) bool { return c.SettingsVersion == 3 })
+	statusCode, reply := o.send("successor", o.readToken(pki.ReadOnly), http.MethodGet, fmt.Sprint(pathMinutes, pathMinuteSuffix, "?start_ms=", start), "")
+	if statusCode != http.StatusOK {
+		t.Errorf("the successor answers %d %s, expected the minute", statusCode, reply)
+	}
 }
 
 // Only the first ledger has the minutes, until the others have copied them.

@@ -56,25 +56,37 @@ func (s *server) storeMinute(minute minutes.Minute) {
 	}
 }
 
-// syncMinutes copies the minutes of which another ledger has a better record, newest first, until ctx is done.
+// syncMinutes checks the stored minutes and copies the missing ones, until ctx is done.
 func (s *server) syncMinutes(ctx context.Context) {
 	host.RunPeriodically(ctx, minuteSyncInterval, func() {
 		if err := s.minutes.CheckNextFiles(); err != nil {
 			s.host.Logger.Error("damaged minute files; the other ledgers' copies replace them", "error", err)
 		}
-		catalog, _ := fetchMinuteCatalog(ctx, s.listPeerLedgers(), pathNodeMinutes)
-		for _, summary := range slices.Backward(catalog.summaries) {
-			if !s.minutes.Needs(summary) {
-				continue
+		if peers := s.listPeerLedgers(); len(peers) > 0 && !s.isCopyingRecords.Load() {
+			if err := s.copyMinutes(ctx, peers); err != nil {
+				s.host.Logger.Warn("minutes not fetched", "error", err)
 			}
-			minute, err := catalog.fetchMinute(ctx, summary)
-			if err != nil {
-				s.host.Logger.Warn("minute not fetched", "error", err)
-				return
-			}
-			s.storeMinute(minute)
 		}
 	})
+}
+
+// copyMinutes copies the minutes of which one of peers has a better record, newest first. It fails if none of them answers.
+func (s *server) copyMinutes(ctx context.Context, peers []endpoint) error {
+	catalog, err := fetchMinuteCatalog(ctx, peers, pathNodeMinutes)
+	if err != nil {
+		return err
+	}
+	for _, summary := range slices.Backward(catalog.summaries) {
+		if !s.minutes.Needs(summary) {
+			continue
+		}
+		minute, err := catalog.fetchMinute(ctx, summary)
+		if err != nil {
+			return err
+		}
+		s.storeMinute(minute)
+	}
+	return nil
 }
 
 // MinuteIndex lists the minutes that one ledger has recorded.

@@ -38,6 +38,7 @@ func (s *server) startMonitoring(ctx context.Context) {
 	}
 	s.openMinutes(ctx)
 	s.updateView()
+	s.startCopyingRecords(ctx)
 	go s.syncMinutes(ctx)
 	go host.RunPeriodically(ctx, nodestatus.Interval.Duration(), s.updateView)
 	fetchedUntil := map[topology.NodeID]clock.Millis{}

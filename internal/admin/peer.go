@@ -161,14 +161,17 @@ func (t callerTransport) RoundTrip(request *http.Request) (*http.Response, error
 func (s *server) listEndpoints(t *topology.Topology, ids ...topology.NodeID) []endpoint {
 	endpoints := make([]endpoint, len(ids))
 	for index, id := range ids {
-		node := t.FindNode(id).Node
-		var transport http.RoundTripper = nodeAPITransport{s.host.Secrets, s.getTransport(node)}
-		if node.Role == config.RoleController {
-			transport = callerTransport{s.getTransport(node)}
-		}
-		endpoints[index] = endpoint{node, &http.Client{Transport: transport, CheckRedirect: refuseRedirect}}
+		endpoints[index] = s.newEndpoint(t.FindNode(id).Node)
 	}
 	return endpoints
+}
+
+func (s *server) newEndpoint(node config.Node) endpoint {
+	var transport http.RoundTripper = nodeAPITransport{s.host.Secrets, s.getTransport(node)}
+	if node.Role == config.RoleController {
+		transport = callerTransport{s.getTransport(node)}
+	}
+	return endpoint{node, &http.Client{Transport: transport, CheckRedirect: refuseRedirect}}
 }
 
 func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }

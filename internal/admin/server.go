@@ -37,6 +37,8 @@ type server struct {
 	recorder        minutes.Recorder
 	finishedMinutes chan minutes.Minute
 	minutes         *minutes.Store
+	// isCopyingRecords is set during a ledger's first attempt to copy its peers' minutes and history.
+	isCopyingRecords atomic.Bool
 	// transports holds an *http.Transport for each pki.Identity that the node has called.
 	transports sync.Map
 	// changeMutex makes concurrent changes follow one another.
@@ -124,6 +126,8 @@ func (s *server) getReadiness(context.Context, *struct{}) (Health, error) {
 		return Health{}, huma.Error503ServiceUnavailable("not ready: it is starting")
 	case current.UnreadyReason != "":
 		return Health{}, huma.Error503ServiceUnavailable("not ready: " + current.UnreadyReason)
+	case s.isCopyingRecords.Load():
+		return Health{}, huma.Error503ServiceUnavailable("not ready: it is copying the other ledgers' minutes and incidents")
 	default:
 		return Health{topology.NodeID(s.host.Self.Name)}, nil
 	}

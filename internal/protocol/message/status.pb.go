@@ -60,8 +60,10 @@ type NodeStatus struct {
 	// generation_changed_at_ms.
 	Members            []string `protobuf:"bytes,184,rep,name=members,proto3" json:"members,omitempty"`
 	MembersKnownFromMs int64    `protobuf:"varint,185,opt,name=members_known_from_ms,json=membersKnownFromMs,proto3" json:"members_known_from_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// lacks_records is set by a ledger that has not copied its peers' minutes and incidents under its present settings.
+	LacksRecords  bool `protobuf:"varint,190,opt,name=lacks_records,json=lacksRecords,proto3" json:"lacks_records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -267,6 +269,13 @@ func (x *NodeStatus) GetMembersKnownFromMs() int64 {
 		return x.MembersKnownFromMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetLacksRecords() bool {
+	if x != nil {
+		return x.LacksRecords
+	}
+	return false
 }
 
 // LedGroup is the membership of a Raft group, according to its leader.
@@ -1933,7 +1942,7 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\x05steer\x1a\x10experience.proto\x1a\x0eoperator.proto\x1a\x0eplanning.proto\"\xd9\b\n" +
+	"\fstatus.proto\x12\x05steer\x1a\x10experience.proto\x1a\x0eoperator.proto\x1a\x0eplanning.proto\"\xff\b\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\rcreated_at_ms\x18\x01 \x01(\x03R\vcreatedAtMs\x12\"\n" +
@@ -1966,7 +1975,8 @@ const file_status_proto_rawDesc = "" +
 	"\x12unconfirmed_digest\x18\xb6\x01 \x01(\x06R\x11unconfirmedDigest\x12C\n" +
 	"\x14unconfirmed_revision\x18\xb7\x01 \x01(\v2\x0f.steer.RevisionR\x13unconfirmedRevision\x12\x19\n" +
 	"\amembers\x18\xb8\x01 \x03(\tR\amembers\x122\n" +
-	"\x15members_known_from_ms\x18\xb9\x01 \x01(\x03R\x12membersKnownFromMs\"q\n" +
+	"\x15members_known_from_ms\x18\xb9\x01 \x01(\x03R\x12membersKnownFromMs\x12$\n" +
+	"\rlacks_records\x18\xbe\x01 \x01(\bR\flacksRecords\"q\n" +
 	"\bLedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +

@@ -39,6 +39,8 @@ type dataFiles struct {
 	setAside *settings.Settings
 	// lastWrite follows all earlier writes.
 	lastWrite *durable.Task
+	// copiedRecordsVersion is the argument of SetCopiedRecordsVersion, or nil.
+	copiedRecordsVersion *uint64
 
 	diskUsage           vfs.DiskUsage
 	diskUsageMeasuredAt clock.Millis

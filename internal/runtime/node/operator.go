@@ -99,7 +99,7 @@ func (n *Node) publishStatus() {
 		CreatedAtMs: int64(n.now), StartedAtMs: int64(n.startedAt), SettingsVersion: n.settings.Version, Freeze: n.getConfirmedFreeze(),
 		Disk: n.buildDiskStatus(), AdminAddress: n.adminAddress,
 		LoadErrors: slices.Sorted(maps.Values(n.loadErrors)),
-		Problems:   slices.Clone(n.problems),
+		Problems:   slices.Clone(n.problems), LacksRecords: n.copiedRecordsVersion != nil && *n.copiedRecordsVersion < max(1, n.settings.Version),
 	}
 	if !n.isUnconfirmed {
 		n.status.SettingsDigest = n.settings.GetDigest()

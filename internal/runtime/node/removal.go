@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
@@ -58,6 +59,17 @@ func (n *Node) hasCompletedMoves() bool {
 	})
 }
 
+// SetCopiedRecordsVersion tells a ledger's node that it has all minutes and incidents of the other ledgers of that settings
+// version, or of none for 0. After the first call, no ledger's removal is complete until that is the present version.
+func (n *Node) SetCopiedRecordsVersion(version uint64) { n.copiedRecordsVersion = &version }
+
+// isLedgerCopyingRecords reports whether a running ledger may still need the records of a departing one.
+func (n *Node) isLedgerCopyingRecords() bool {
+	return slices.ContainsFunc(n.settings.Topology.ListNodes(config.RoleLedger), func(id topology.NodeID) bool {
+		return n.statuses[id].GetLacksRecords() && n.now-clock.Millis(n.statuses[id].CreatedAtMs) <= nodestatus.MaxAge
+	})
+}
+
 // completeRemovals lets the ledger's leader drop the former hosts, and revoke the departing nodes, that no group has as a member.
 // Only the report of a leader that knows of the removal counts, since another could still add the node.
 func (n *Node) completeRemovals() {
@@ -70,7 +82,7 @@ func (n *Node) completeRemovals() {
 			led := n.findLedGroup(group, n.settings.Version)
 			return group.Role == node.Role && (led == nil || slices.Contains(led.Voters, node.Name) || slices.Contains(led.OtherMembers, node.Name))
 		}
-		if !slices.ContainsFunc(n.settings.ListGroups(), mayHaveNode) {
+		if !slices.ContainsFunc(n.settings.ListGroups(), mayHaveNode) && (node.Role != config.RoleLedger || !n.isLedgerCopyingRecords()) {
 			departed = append(departed, node.Name)
 		}
 	}

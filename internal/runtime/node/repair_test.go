@@ -73,3 +73,19 @@ func TestFreezeIsStoredOnceAFullDiskHasSpace(t *testing.T) {
 		t.Errorf("the stored freeze is {%v} with the error %v, expected the order", stored, err)
 	}
 }
+
+func TestRemovalOfALedgerWaitsUntilTheOthersHaveItsRecords(t *testing.T) {
+	t.Parallel()
+	tr, _ := startStorageTrial(t, "2m")
+	ledgers := tr.Cluster.ListProcesses(config.RoleLedger)
+	copying := ledgers[1].GetNode()
+	copying.SetCopiedRecordsVersion(copying.Settings().Version)
+	tr.addNodes(config.RoleLedger, ledgers[0].ID, "successor")
+	for _, expectedCount := range []int{1, 0} {
+		tr.runFor(20 * clock.Second)
+		if departing := copying.Settings().ListDepartingNodes(); len(departing) != expectedCount {
+			t.Errorf("the departing nodes are %v, expected %d", departing, expectedCount)
+		}
+		copying.SetCopiedRecordsVersion(copying.Settings().Version)
+	}
+}
