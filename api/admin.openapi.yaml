@@ -1216,7 +1216,7 @@ components:
         provider:
           type: string
         settings_version:
-          description: "The version whose contract applies: the last of the month, or the oldest that is retained."
+          description: A version with the last contract of the month, which applies. It is 0 before the first version.
           format: int64
           minimum: 0
           type: integer

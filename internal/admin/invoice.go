@@ -13,6 +13,7 @@ import (
 
 	"kiwara.example/steer/internal/admin/invoice"
 	"kiwara.example/steer/internal/admin/status"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/ledger"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/node"
@@ -42,7 +43,12 @@ func (s *server) getInvoices(ctx context.Context, query *InvoiceQuery) ([]invoic
 	if err != nil {
 		return nil, err
 	}
-	return invoice.List(s.listVersions(), periods, invoice.Month{Instant: instant, IsCurrent: query.Month == ""})
+	var current *settings.Settings
+	s.host.Do(func(_ clock.Millis, n *node.Node) { current = getLedger(n).GetHistory().GetCurrent() })
+	if current == nil {
+		return nil, huma.Error503ServiceUnavailable("the ledger has not committed the first settings yet")
+	}
+	return invoice.List(current, periods, invoice.Month{Instant: instant, IsCurrent: query.Month == ""}), nil
 }
 
 // GetInvoices returns each provider's invoice of a billing month.

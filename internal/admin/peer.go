@@ -196,7 +196,11 @@ func (s *server) forwardToLeader(ctx huma.Context, next func(huma.Context)) {
 			forwarded.Out.Header.Set(forwardedForHeader, request.RemoteAddr)
 		},
 		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
-			http.Error(writer, fmt.Sprintf("the leader, %s, did not answer (%v); %s", leader, err, unknownOutcome), http.StatusBadGateway)
+			text := fmt.Sprintf("the leader, %s, did not answer (%v)", leader, err)
+			if request.Method != http.MethodGet {
+				text += "; " + unknownOutcome
+			}
+			http.Error(writer, text, http.StatusBadGateway)
 		},
 	}
 	forwardContext, cancel := context.WithTimeout(request.Context(), acknowledgeDuration.Duration()+2*commitTimeout+2*peerTimeout)

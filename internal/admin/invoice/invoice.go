@@ -2,8 +2,10 @@
 package invoice
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"kiwara.example/steer/internal/config"
@@ -20,7 +22,7 @@ type Invoice struct {
 	Provider        string    `json:"provider"`
 	MonthStart      time.Time `json:"month_start"`
 	MonthEnd        time.Time `json:"month_end"`
-	SettingsVersion uint64    `json:"settings_version" doc:"The version whose contract applies: the last of the month, or the oldest that is retained."`
+	SettingsVersion uint64    `json:"settings_version" doc:"A version with the last contract of the month, which applies. It is 0 before the first version."`
 	Lines           []Line    `json:"lines" nullable:"false"`
 	Dollars         float64   `json:"dollars" doc:"The sum of the lines, rounded to the cent."`
 }
@@ -42,93 +44,44 @@ type Month struct {
 
 // findBounds takes each bound from the billing_day at the start of its calendar month. So the months are adjacent, and a change
 // leaves each month that has ended as it was.
-func (m Month) findBounds(findContract func(time.Time) (*config.Contract, error)) (start, end time.Time, err error) {
+func (m Month) findBounds(terms []settings.InvoiceTerms) (start, end time.Time) {
 	var bounds [3]time.Time
 	year, month, _ := m.Instant.UTC().Date()
 	for index := range bounds {
 		first := time.Date(year, month+time.Month(index-1), 1, 0, 0, 0, 0, time.UTC)
-		contract, err := findContract(first)
-		if err != nil {
-			return start, end, err
-		}
-		bounds[index], _ = contract.GetBillingMonth(first.Year(), first.Month())
+		later := terms[findTermsBefore(terms, first):]
+		existing := later[slices.IndexFunc(later, func(t settings.InvoiceTerms) bool { return t.Provider != nil })]
+		bounds[index], _ = existing.Provider.Contract.GetBillingMonth(first.Year(), first.Month())
 	}
 	if m.IsCurrent && m.Instant.Before(bounds[1]) {
-		return bounds[0], bounds[1], nil
+		return bounds[0], bounds[1]
 	}
-	return bounds[1], bounds[2], nil
+	return bounds[1], bounds[2]
 }
 
-// List returns the invoice of each provider that existed in month. versions are those of settings.History.Snapshot, and periods
-// include the month's.
-func List(versions []*message.Settings, periods []*message.SpendPeriod, month Month) ([]Invoice, error) {
-	decodedByVersion := map[uint64]*settings.Settings{}
-	decodeVersion := func(number uint64) (decoded *settings.Settings, err error) {
-		if decoded = decodedByVersion[number]; decoded == nil {
-			decoded, err = settings.Decode(settings.FindVersion(versions, number))
-			decodedByVersion[number] = decoded
-		}
-		return decoded, err
-	}
-	current, err := decodeVersion(versions[len(versions)-1].Version)
-	if err != nil {
-		return nil, err
-	}
-	invoices := []Invoice{}
+// findTermsBefore returns the index of the terms that were in force just before instant.
+func findTermsBefore(terms []settings.InvoiceTerms, instant time.Time) int {
+	return slices.IndexFunc(terms, func(t settings.InvoiceTerms) bool { return t.Until.IsZero() || !t.Until.Before(instant) })
+}
+
+// List returns the invoice of each provider of current. periods include the month's.
+func List(current *settings.Settings, periods []*message.SpendPeriod, month Month) []Invoice {
+	var invoices []Invoice
 	for index, provider := range current.Topology.Deployment.Providers {
-		// findContract returns the provider's contract before instant, or else its first.
-		findContract := func(instant time.Time) (*config.Contract, error) {
-			for _, number := range listMonthVersions(versions, instant, time.UnixMilli(math.MaxInt64)) {
-				decoded, err := decodeVersion(number)
-				if err != nil {
-					return nil, err
-				}
-				if providers := decoded.Topology.Deployment.Providers; index < len(providers) {
-					return &providers[index].Contract, nil
-				}
-			}
-			return &provider.Contract, nil
-		}
-		start, end, err := month.findBounds(findContract)
-		if err != nil {
-			return nil, err
-		}
-		number := listMonthVersions(versions, end, end)[0]
-		applied, err := decodeVersion(number)
-		if err != nil {
-			return nil, err
-		}
-		if providers := applied.Topology.Deployment.Providers; index < len(providers) {
-			invoice := Invoice{Provider: provider.Name, MonthStart: start, MonthEnd: end, SettingsVersion: number}
-			used := sumUsage(periods, index, invoice.MonthStart, invoice.MonthEnd)
-			for _, version := range listMonthVersions(versions, invoice.MonthStart, invoice.MonthEnd) {
-				other, err := decodeVersion(version)
-				if err != nil {
-					return nil, err
-				}
-				others := other.Topology.Deployment.Providers
-				used.hasOtherFee = used.hasOtherFee || index < len(others) && others[index].Contract.PricePer10kRequests != providers[index].Contract.PricePer10kRequests
-			}
-			invoice.addUsage(&providers[index], used)
-			invoices = append(invoices, invoice)
-		}
+		terms := current.ListInvoiceTerms(index)
+		invoice := Invoice{Provider: provider.Name}
+		invoice.MonthStart, invoice.MonthEnd = month.findBounds(terms)
+		last := findTermsBefore(terms, invoice.MonthEnd)
+		applied := cmp.Or(terms[last].Provider, &config.Provider{})
+		invoice.SettingsVersion = terms[last].Version
+		used := sumUsage(periods, index, invoice.MonthStart, invoice.MonthEnd)
+		used.hasOtherFee = slices.ContainsFunc(terms[findTermsBefore(terms, invoice.MonthStart):last], func(t settings.InvoiceTerms) bool {
+			return t.Provider != nil && t.Provider.Contract.PricePer10kRequests != applied.Contract.PricePer10kRequests
+		})
+		invoice.addUsage(applied, used)
+		invoices = append(invoices, invoice)
 	}
-	return invoices, nil
-}
-
-// listMonthVersions returns the number of the deployment that was in force before start, or else the oldest, and those of its changes before end.
-func listMonthVersions(versions []*message.Settings, start, end time.Time) []uint64 {
-	numbers := []uint64{versions[0].Version}
-	for _, version := range versions {
-		switch {
-		case version.DeploymentYaml == nil:
-		case version.ChangedAtMs < start.UnixMilli():
-			numbers[0] = version.Version
-		case version.ChangedAtMs < end.UnixMilli():
-			numbers = append(numbers, version.Version)
-		}
-	}
-	return numbers
+	return invoices
 }
 
 // usage is one provider's part of some SpendPeriods. cost is what it has counted toward the cap.

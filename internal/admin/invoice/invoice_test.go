@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
 )
 
 func TestVolumeIsPricedTierByTier(t *testing.T) {
@@ -33,51 +35,75 @@ func TestVolumeIsPricedTierByTier(t *testing.T) {
 	}
 }
 
-func TestPastMonthKeepsItsContract(t *testing.T) {
+// contractHistory has the settings versions of a deployment whose first provider has a contract.
+type contractHistory struct {
+	t *testing.T
+	settings.History
+}
+
+func getDate(month time.Month, day int) time.Time {
+	return time.Date(2030, month, day, 0, 0, 0, 0, time.UTC)
+}
+
+func newContractHistory(t *testing.T, startedAt time.Time, contract config.Contract) *contractHistory {
 	deployment, err := config.Load("../../config/testdata/deployment.yaml")
 	require.NoError(t, err)
-	getMillis := func(month time.Month, day int) int64 {
-		return time.Date(2030, month, day, 0, 0, 0, 0, time.UTC).UnixMilli()
+	deployment.Providers[0].Contract = contract
+	h := &contractHistory{t: t}
+	first, err := settings.NewInitial(deployment).BuildFirstVersion(clock.FromTime(startedAt))
+	require.NoError(t, err)
+	_, err = h.Apply(first)
+	require.NoError(t, err)
+	return h
+}
+
+func (h *contractHistory) editDeployment(at time.Time, edit func(*config.Deployment)) {
+	draft, err := settings.NewDraft(h.GetCurrent(), clock.FromTime(at), "operator", "test")
+	require.NoError(h.t, err)
+	edit(draft.Deployment)
+	next, _, err := draft.Build()
+	require.NoError(h.t, err)
+	_, err = h.Apply(next)
+	require.NoError(h.t, err)
+}
+
+func (h *contractHistory) setContract(at time.Time, contract config.Contract) {
+	h.editDeployment(at, func(d *config.Deployment) { d.Providers[0].Contract = contract })
+}
+
+func TestPastMonthKeepsItsContract(t *testing.T) {
+	newContract := func(dollars float64) config.Contract {
+		return config.Contract{BillingDay: 15, Commitment: config.Commitment{GB: 1, Dollars: dollars}}
 	}
-	var versions []*message.Settings
-	for index, changedAtMs := range []int64{getMillis(time.May, 1), getMillis(time.July, 15)} {
-		deployment.Providers[0].Contract = config.Contract{BillingDay: 15, Commitment: config.Commitment{GB: 1, Dollars: float64(100 * (index + 1))}}
-		data, err := deployment.Marshal()
-		require.NoError(t, err)
-		versions = append(versions, &message.Settings{Version: uint64(index + 1), ChangedAtMs: changedAtMs, DeploymentYaml: data})
+	h := newContractHistory(t, getDate(time.May, 1), newContract(100))
+	// These versions displace the first from the history.
+	for index := range 70 {
+		h.setContract(getDate(time.July, 15).Add(time.Duration(index)*time.Minute), newContract(float64(131+index)))
 	}
 	periods := []*message.SpendPeriod{
-		{FromMs: getMillis(time.July, 14), ProviderBytes: []int64{501e9, 1e9}, ProviderMicros: []int64{1e6, 7e6}},
-		{FromMs: getMillis(time.July, 15), ProviderBytes: []int64{1001e9}, ProviderMicros: []int64{2e6}},
+		{FromMs: getDate(time.July, 14).UnixMilli(), ProviderBytes: []int64{501e9, 1e9}, ProviderMicros: []int64{1e6, 7e6}},
+		{FromMs: getDate(time.July, 15).UnixMilli(), ProviderBytes: []int64{1001e9}, ProviderMicros: []int64{2e6}},
 	}
-	for month, expected := range map[time.Month][2]float64{time.June: {101, 0}, time.July: {202, 7}} {
-		invoices, err := List(versions, periods, Month{Instant: time.Date(2030, month, 1, 0, 0, 0, 0, time.UTC)})
-		require.NoError(t, err)
-		if [2]float64{invoices[0].Dollars, invoices[1].Dollars} != expected {
+	for month, expected := range map[time.Month][2]float64{time.March: {0, 0}, time.April: {100, 0}, time.June: {101, 0}, time.July: {202, 7}} {
+		if invoices := List(h.GetCurrent(), periods, Month{Instant: getDate(month, 1)}); [2]float64{invoices[0].Dollars, invoices[1].Dollars} != expected {
 			t.Errorf("%v has the invoices %+v, expected the totals %v", month, invoices, expected)
 		}
+	}
+	if terms := h.GetCurrent().ListInvoiceTerms(0); len(terms) != 3 {
+		t.Errorf("the changes of one day leave the terms %+v, expected 3", terms)
 	}
 }
 
 func TestChangedFeeRepricesNoEarlierRequest(t *testing.T) {
-	deployment, err := config.Load("../../config/testdata/deployment.yaml")
-	require.NoError(t, err)
-	june := time.Date(2030, time.June, 1, 0, 0, 0, 0, time.UTC)
-	var versions []*message.Settings
-	for index, changedAt := range []time.Time{june.AddDate(0, -1, 0), june.AddDate(0, 0, 20)} {
-		deployment.Providers[0].Contract = config.Contract{PricePer10kRequests: 0.01 * float64(index+1)}
-		data, err := deployment.Marshal()
-		require.NoError(t, err)
-		versions = append(versions, &message.Settings{Version: uint64(index + 1), ChangedAtMs: changedAt.UnixMilli(), DeploymentYaml: data})
-	}
+	h := newContractHistory(t, getDate(time.May, 1), config.Contract{PricePer10kRequests: 0.01})
+	h.setContract(getDate(time.June, 21), config.Contract{PricePer10kRequests: 0.02})
 	// Each month has $2 of bytes, and 5 million requests.
 	periods := []*message.SpendPeriod{
-		{FromMs: june.UnixMilli(), ProviderBytes: []int64{1e12}, ProviderRequests: []int64{5e6}, ProviderMicros: []int64{7e6}},
-		{FromMs: june.AddDate(0, 1, 0).UnixMilli(), ProviderBytes: []int64{1e12}, ProviderRequests: []int64{5e6}, ProviderMicros: []int64{12e6}},
+		{FromMs: getDate(time.June, 1).UnixMilli(), ProviderBytes: []int64{1e12}, ProviderRequests: []int64{5e6}, ProviderMicros: []int64{7e6}},
+		{FromMs: getDate(time.July, 1).UnixMilli(), ProviderBytes: []int64{1e12}, ProviderRequests: []int64{5e6}, ProviderMicros: []int64{12e6}},
 	}
 	for month, expected := range map[time.Month][]float64{time.June: {7}, time.July: {2, 10}} {
-		invoices, err := List(versions, periods, Month{Instant: time.Date(2030, month, 1, 0, 0, 0, 0, time.UTC)})
-		require.NoError(t, err)
+		invoices := List(h.GetCurrent(), periods, Month{Instant: getDate(month, 1)})
 		if !slices.EqualFunc(invoices[0].Lines, expected, func(line Line, dollars float64) bool { return line.Dollars == dollars }) {
 			t.Errorf("%v has the lines %+v, expected the amounts %v", month, invoices[0].Lines, expected)
 		}
@@ -85,29 +111,20 @@ func TestChangedFeeRepricesNoEarlierRequest(t *testing.T) {
 }
 
 func TestEachDayIsOnOneInvoiceWhateverChangesTheBillingDay(t *testing.T) {
-	deployment, err := config.Load("../../config/testdata/deployment.yaml")
-	require.NoError(t, err)
 	random := rand.New(rand.NewPCG(1, 1))
-	january := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
-	var versions []*message.Settings
-	var previous Invoice
-	for changedAt := january; changedAt.Year() == 2030; changedAt = changedAt.AddDate(0, 0, 1+random.IntN(40)) {
-		deployment.Providers[0].Contract = config.Contract{BillingDay: 1 + random.IntN(28)}
-		data, err := deployment.Marshal()
-		require.NoError(t, err)
-		versions = append(versions, &message.Settings{Version: uint64(len(versions) + 1), ChangedAtMs: changedAt.UnixMilli(), DeploymentYaml: data})
-		invoices, err := List(versions, nil, Month{Instant: changedAt, IsCurrent: true})
-		require.NoError(t, err)
-		if current := invoices[0]; changedAt.Before(current.MonthStart) || !changedAt.Before(current.MonthEnd) {
+	h := newContractHistory(t, getDate(time.January, 1), config.Contract{})
+	for changedAt := getDate(time.January, 2); changedAt.Year() == 2030; changedAt = changedAt.AddDate(0, 0, 1+random.IntN(40)) {
+		h.setContract(changedAt, config.Contract{BillingDay: 1 + random.IntN(28)})
+		if current := List(h.GetCurrent(), nil, Month{Instant: changedAt, IsCurrent: true})[0]; changedAt.Before(current.MonthStart) || !changedAt.Before(current.MonthEnd) {
 			t.Errorf("the current month on %v is %+v", changedAt, current)
 		}
 	}
-	for month := range 13 {
-		invoices, err := List(versions, nil, Month{Instant: january.AddDate(0, month, 0)})
-		require.NoError(t, err)
-		if month > 0 && !invoices[0].MonthStart.Equal(previous.MonthEnd) {
-			t.Errorf("%+v follows %+v", invoices[0], previous)
+	var previous Invoice
+	for month := time.January; month <= time.December+1; month++ {
+		next := List(h.GetCurrent(), nil, Month{Instant: getDate(month, 1)})[0]
+		if month > time.January && !next.MonthStart.Equal(previous.MonthEnd) {
+			t.Errorf("%+v follows %+v", next, previous)
 		}
-		previous = invoices[0]
+		previous = next
 	}
 }

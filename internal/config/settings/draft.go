@@ -158,6 +158,7 @@ func (d *Draft) Build() (*message.Settings, *Settings, error) {
 	nextTopology := topology.New(d.Deployment)
 	d.next.FormerHosts = d.listFormerHosts(nextTopology)
 	d.next.FormerPrices = d.listFormerPrices(nextTopology)
+	d.next.FormerContracts = d.listFormerContracts()
 	d.next.FormerUrlsExpireAtMs = d.findFormerURLExpiry()
 	d.next.FormerBaseUrls = d.listFormerBaseURLs()
 	d.next.AgentRoleChanges = d.listRoleChanges(nextTopology)

@@ -67,6 +67,7 @@ func appendVersion(versions []*message.Settings, next *message.Settings) []*mess
 			all[index].FormerHosts = nil
 			all[index].Generation = nil
 			all[index].FormerPrices = nil
+			all[index].FormerContracts = nil
 		}
 	}
 	deploymentIndices = deploymentIndices[max(0, len(deploymentIndices)-retainedVersionCount):]

@@ -131,9 +131,11 @@ type Settings struct {
 	// former_urls_expire_at_ms is the latest expiry of the media URLs from before a cut of budget.media_url_lifetime, or 0.
 	FormerUrlsExpireAtMs int64 `protobuf:"varint,140,opt,name=former_urls_expire_at_ms,json=formerUrlsExpireAtMs,proto3" json:"former_urls_expire_at_ms,omitempty"`
 	// generation is absent until the first restore of the ledger.
-	Generation    *Generation `protobuf:"bytes,150,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation *Generation `protobuf:"bytes,150,opt,name=generation,proto3" json:"generation,omitempty"`
+	// former_contracts are those that this and earlier versions replaced, oldest first. An invoice outlives the retained versions.
+	FormerContracts []*FormerContract `protobuf:"bytes,160,rep,name=former_contracts,json=formerContracts,proto3" json:"former_contracts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -348,6 +350,221 @@ func (x *Settings) GetGeneration() *Generation {
 	return nil
 }
 
+func (x *Settings) GetFormerContracts() []*FormerContract {
+	if x != nil {
+		return x.FormerContracts
+	}
+	return nil
+}
+
+// FormerContract is a provider's contract up to until_ms, when it was last in the settings version.
+type FormerContract struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Provider uint32                 `protobuf:"varint,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	UntilMs  int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	Version  uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// contract is absent if the provider did not exist.
+	Contract      *InvoicedContract `protobuf:"bytes,4,opt,name=contract,proto3" json:"contract,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerContract) Reset() {
+	*x = FormerContract{}
+	mi := &file_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerContract) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerContract) ProtoMessage() {}
+
+func (x *FormerContract) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerContract.ProtoReflect.Descriptor instead.
+func (*FormerContract) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FormerContract) GetProvider() uint32 {
+	if x != nil {
+		return x.Provider
+	}
+	return 0
+}
+
+func (x *FormerContract) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *FormerContract) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FormerContract) GetContract() *InvoicedContract {
+	if x != nil {
+		return x.Contract
+	}
+	return nil
+}
+
+// InvoicedContract has the fields of a config.Provider that an invoice needs. request_fee is its price_per_10k_requests.
+type InvoicedContract struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	BillingDay        uint32                 `protobuf:"varint,1,opt,name=billing_day,json=billingDay,proto3" json:"billing_day,omitempty"`
+	RequestFee        float64                `protobuf:"fixed64,2,opt,name=request_fee,json=requestFee,proto3" json:"request_fee,omitempty"`
+	CommitmentGb      float64                `protobuf:"fixed64,3,opt,name=commitment_gb,json=commitmentGb,proto3" json:"commitment_gb,omitempty"`
+	CommitmentDollars float64                `protobuf:"fixed64,4,opt,name=commitment_dollars,json=commitmentDollars,proto3" json:"commitment_dollars,omitempty"`
+	PricePerGb        float64                `protobuf:"fixed64,5,opt,name=price_per_gb,json=pricePerGb,proto3" json:"price_per_gb,omitempty"`
+	Tiers             []*InvoicedTier        `protobuf:"bytes,6,rep,name=tiers,proto3" json:"tiers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *InvoicedContract) Reset() {
+	*x = InvoicedContract{}
+	mi := &file_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InvoicedContract) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InvoicedContract) ProtoMessage() {}
+
+func (x *InvoicedContract) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InvoicedContract.ProtoReflect.Descriptor instead.
+func (*InvoicedContract) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *InvoicedContract) GetBillingDay() uint32 {
+	if x != nil {
+		return x.BillingDay
+	}
+	return 0
+}
+
+func (x *InvoicedContract) GetRequestFee() float64 {
+	if x != nil {
+		return x.RequestFee
+	}
+	return 0
+}
+
+func (x *InvoicedContract) GetCommitmentGb() float64 {
+	if x != nil {
+		return x.CommitmentGb
+	}
+	return 0
+}
+
+func (x *InvoicedContract) GetCommitmentDollars() float64 {
+	if x != nil {
+		return x.CommitmentDollars
+	}
+	return 0
+}
+
+func (x *InvoicedContract) GetPricePerGb() float64 {
+	if x != nil {
+		return x.PricePerGb
+	}
+	return 0
+}
+
+func (x *InvoicedContract) GetTiers() []*InvoicedTier {
+	if x != nil {
+		return x.Tiers
+	}
+	return nil
+}
+
+// InvoicedTier is a config.VolumeTier.
+type InvoicedTier struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromGb        float64                `protobuf:"fixed64,1,opt,name=from_gb,json=fromGb,proto3" json:"from_gb,omitempty"`
+	PricePerGb    float64                `protobuf:"fixed64,2,opt,name=price_per_gb,json=pricePerGb,proto3" json:"price_per_gb,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InvoicedTier) Reset() {
+	*x = InvoicedTier{}
+	mi := &file_operator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InvoicedTier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InvoicedTier) ProtoMessage() {}
+
+func (x *InvoicedTier) ProtoReflect() protoreflect.Message {
+	mi := &file_operator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InvoicedTier.ProtoReflect.Descriptor instead.
+func (*InvoicedTier) Descriptor() ([]byte, []int) {
+	return file_operator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *InvoicedTier) GetFromGb() float64 {
+	if x != nil {
+		return x.FromGb
+	}
+	return 0
+}
+
+func (x *InvoicedTier) GetPricePerGb() float64 {
+	if x != nil {
+		return x.PricePerGb
+	}
+	return 0
+}
+
 // Generation names the ledger's log that began with a restore.
 type Generation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -363,7 +580,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +592,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[2]
+	mi := &file_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +605,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{2}
+	return file_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Generation) GetNumber() uint64 {
@@ -428,7 +645,7 @@ type AgentRoleChange struct {
 
 func (x *AgentRoleChange) Reset() {
 	*x = AgentRoleChange{}
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +657,7 @@ func (x *AgentRoleChange) String() string {
 func (*AgentRoleChange) ProtoMessage() {}
 
 func (x *AgentRoleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[3]
+	mi := &file_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +670,7 @@ func (x *AgentRoleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRoleChange.ProtoReflect.Descriptor instead.
 func (*AgentRoleChange) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{3}
+	return file_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AgentRoleChange) GetPop() uint32 {
@@ -502,7 +719,7 @@ type RequestedSeats struct {
 
 func (x *RequestedSeats) Reset() {
 	*x = RequestedSeats{}
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +731,7 @@ func (x *RequestedSeats) String() string {
 func (*RequestedSeats) ProtoMessage() {}
 
 func (x *RequestedSeats) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[4]
+	mi := &file_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +744,7 @@ func (x *RequestedSeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestedSeats.ProtoReflect.Descriptor instead.
 func (*RequestedSeats) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{4}
+	return file_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RequestedSeats) GetEdge() string {
@@ -559,7 +776,7 @@ type FormerBaseURL struct {
 
 func (x *FormerBaseURL) Reset() {
 	*x = FormerBaseURL{}
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +788,7 @@ func (x *FormerBaseURL) String() string {
 func (*FormerBaseURL) ProtoMessage() {}
 
 func (x *FormerBaseURL) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[5]
+	mi := &file_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +801,7 @@ func (x *FormerBaseURL) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerBaseURL.ProtoReflect.Descriptor instead.
 func (*FormerBaseURL) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{5}
+	return file_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FormerBaseURL) GetPop() string {
@@ -629,7 +846,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +858,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[6]
+	mi := &file_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +871,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{6}
+	return file_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revision) GetHistoryId() uint64 {
@@ -682,7 +899,7 @@ type FieldChange struct {
 
 func (x *FieldChange) Reset() {
 	*x = FieldChange{}
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +911,7 @@ func (x *FieldChange) String() string {
 func (*FieldChange) ProtoMessage() {}
 
 func (x *FieldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[7]
+	mi := &file_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +924,7 @@ func (x *FieldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldChange.ProtoReflect.Descriptor instead.
 func (*FieldChange) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{7}
+	return file_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FieldChange) GetField() string {
@@ -736,7 +953,7 @@ type FormerPrices struct {
 
 func (x *FormerPrices) Reset() {
 	*x = FormerPrices{}
-	mi := &file_operator_proto_msgTypes[8]
+	mi := &file_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +965,7 @@ func (x *FormerPrices) String() string {
 func (*FormerPrices) ProtoMessage() {}
 
 func (x *FormerPrices) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[8]
+	mi := &file_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +978,7 @@ func (x *FormerPrices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPrices.ProtoReflect.Descriptor instead.
 func (*FormerPrices) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{8}
+	return file_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FormerPrices) GetUntilMs() int64 {
@@ -791,7 +1008,7 @@ type FormerHosts struct {
 
 func (x *FormerHosts) Reset() {
 	*x = FormerHosts{}
-	mi := &file_operator_proto_msgTypes[9]
+	mi := &file_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +1020,7 @@ func (x *FormerHosts) String() string {
 func (*FormerHosts) ProtoMessage() {}
 
 func (x *FormerHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[9]
+	mi := &file_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +1033,7 @@ func (x *FormerHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerHosts.ProtoReflect.Descriptor instead.
 func (*FormerHosts) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{9}
+	return file_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FormerHosts) GetShard() uint32 {
@@ -853,7 +1070,7 @@ type DepartingNode struct {
 
 func (x *DepartingNode) Reset() {
 	*x = DepartingNode{}
-	mi := &file_operator_proto_msgTypes[10]
+	mi := &file_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +1082,7 @@ func (x *DepartingNode) String() string {
 func (*DepartingNode) ProtoMessage() {}
 
 func (x *DepartingNode) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[10]
+	mi := &file_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1095,7 @@ func (x *DepartingNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepartingNode.ProtoReflect.Descriptor instead.
 func (*DepartingNode) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{10}
+	return file_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DepartingNode) GetName() string {
@@ -919,7 +1136,7 @@ type SettingsHistory struct {
 
 func (x *SettingsHistory) Reset() {
 	*x = SettingsHistory{}
-	mi := &file_operator_proto_msgTypes[11]
+	mi := &file_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1148,7 @@ func (x *SettingsHistory) String() string {
 func (*SettingsHistory) ProtoMessage() {}
 
 func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[11]
+	mi := &file_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1161,7 @@ func (x *SettingsHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsHistory.ProtoReflect.Descriptor instead.
 func (*SettingsHistory) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{11}
+	return file_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SettingsHistory) GetVersions() []*Settings {
@@ -978,7 +1195,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_operator_proto_msgTypes[12]
+	mi := &file_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1207,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_operator_proto_msgTypes[12]
+	mi := &file_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1220,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_operator_proto_rawDescGZIP(), []int{12}
+	return file_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Override) GetId() uint64 {
@@ -1092,7 +1309,7 @@ const file_operator_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_recovery\x18\x02 \x01(\bR\n" +
 	"isRecovery\x12-\n" +
-	"\x12unconfirmed_digest\x18\x03 \x01(\x06R\x11unconfirmedDigest\"\x89\t\n" +
+	"\x12unconfirmed_digest\x18\x03 \x01(\x06R\x11unconfirmedDigest\"\xcc\t\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rchanged_at_ms\x18\x02 \x01(\x03R\vchangedAtMs\x12\x16\n" +
@@ -1124,7 +1341,27 @@ const file_operator_proto_rawDesc = "" +
 	"\x18former_urls_expire_at_ms\x18\x8c\x01 \x01(\x03R\x14formerUrlsExpireAtMs\x122\n" +
 	"\n" +
 	"generation\x18\x96\x01 \x01(\v2\x11.steer.GenerationR\n" +
-	"generation\"\\\n" +
+	"generation\x12A\n" +
+	"\x10former_contracts\x18\xa0\x01 \x03(\v2\x15.steer.FormerContractR\x0fformerContracts\"\x96\x01\n" +
+	"\x0eFormerContract\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\rR\bprovider\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x123\n" +
+	"\bcontract\x18\x04 \x01(\v2\x17.steer.InvoicedContractR\bcontract\"\xf5\x01\n" +
+	"\x10InvoicedContract\x12\x1f\n" +
+	"\vbilling_day\x18\x01 \x01(\rR\n" +
+	"billingDay\x12\x1f\n" +
+	"\vrequest_fee\x18\x02 \x01(\x01R\n" +
+	"requestFee\x12#\n" +
+	"\rcommitment_gb\x18\x03 \x01(\x01R\fcommitmentGb\x12-\n" +
+	"\x12commitment_dollars\x18\x04 \x01(\x01R\x11commitmentDollars\x12 \n" +
+	"\fprice_per_gb\x18\x05 \x01(\x01R\n" +
+	"pricePerGb\x12)\n" +
+	"\x05tiers\x18\x06 \x03(\v2\x13.steer.InvoicedTierR\x05tiers\"I\n" +
+	"\fInvoicedTier\x12\x17\n" +
+	"\afrom_gb\x18\x01 \x01(\x01R\x06fromGb\x12 \n" +
+	"\fprice_per_gb\x18\x02 \x01(\x01R\n" +
+	"pricePerGb\"\\\n" +
 	"\n" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -1193,39 +1430,45 @@ func file_operator_proto_rawDescGZIP() []byte {
 	return file_operator_proto_rawDescData
 }
 
-var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_operator_proto_goTypes = []any{
-	(*SettingsRequest)(nil), // 0: steer.SettingsRequest
-	(*Settings)(nil),        // 1: steer.Settings
-	(*Generation)(nil),      // 2: steer.Generation
-	(*AgentRoleChange)(nil), // 3: steer.AgentRoleChange
-	(*RequestedSeats)(nil),  // 4: steer.RequestedSeats
-	(*FormerBaseURL)(nil),   // 5: steer.FormerBaseURL
-	(*Revision)(nil),        // 6: steer.Revision
-	(*FieldChange)(nil),     // 7: steer.FieldChange
-	(*FormerPrices)(nil),    // 8: steer.FormerPrices
-	(*FormerHosts)(nil),     // 9: steer.FormerHosts
-	(*DepartingNode)(nil),   // 10: steer.DepartingNode
-	(*SettingsHistory)(nil), // 11: steer.SettingsHistory
-	(*Override)(nil),        // 12: steer.Override
+	(*SettingsRequest)(nil),  // 0: steer.SettingsRequest
+	(*Settings)(nil),         // 1: steer.Settings
+	(*FormerContract)(nil),   // 2: steer.FormerContract
+	(*InvoicedContract)(nil), // 3: steer.InvoicedContract
+	(*InvoicedTier)(nil),     // 4: steer.InvoicedTier
+	(*Generation)(nil),       // 5: steer.Generation
+	(*AgentRoleChange)(nil),  // 6: steer.AgentRoleChange
+	(*RequestedSeats)(nil),   // 7: steer.RequestedSeats
+	(*FormerBaseURL)(nil),    // 8: steer.FormerBaseURL
+	(*Revision)(nil),         // 9: steer.Revision
+	(*FieldChange)(nil),      // 10: steer.FieldChange
+	(*FormerPrices)(nil),     // 11: steer.FormerPrices
+	(*FormerHosts)(nil),      // 12: steer.FormerHosts
+	(*DepartingNode)(nil),    // 13: steer.DepartingNode
+	(*SettingsHistory)(nil),  // 14: steer.SettingsHistory
+	(*Override)(nil),         // 15: steer.Override
 }
 var file_operator_proto_depIdxs = []int32{
-	12, // 0: steer.Settings.overrides:type_name -> steer.Override
-	10, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
-	9,  // 2: steer.Settings.former_hosts:type_name -> steer.FormerHosts
-	8,  // 3: steer.Settings.former_prices:type_name -> steer.FormerPrices
-	6,  // 4: steer.Settings.revision:type_name -> steer.Revision
-	7,  // 5: steer.Settings.field_changes:type_name -> steer.FieldChange
-	5,  // 6: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
-	3,  // 7: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
-	4,  // 8: steer.Settings.requested_seats:type_name -> steer.RequestedSeats
-	2,  // 9: steer.Settings.generation:type_name -> steer.Generation
-	1,  // 10: steer.SettingsHistory.versions:type_name -> steer.Settings
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 0: steer.Settings.overrides:type_name -> steer.Override
+	13, // 1: steer.Settings.departing_nodes:type_name -> steer.DepartingNode
+	12, // 2: steer.Settings.former_hosts:type_name -> steer.FormerHosts
+	11, // 3: steer.Settings.former_prices:type_name -> steer.FormerPrices
+	9,  // 4: steer.Settings.revision:type_name -> steer.Revision
+	10, // 5: steer.Settings.field_changes:type_name -> steer.FieldChange
+	8,  // 6: steer.Settings.former_base_urls:type_name -> steer.FormerBaseURL
+	6,  // 7: steer.Settings.agent_role_changes:type_name -> steer.AgentRoleChange
+	7,  // 8: steer.Settings.requested_seats:type_name -> steer.RequestedSeats
+	5,  // 9: steer.Settings.generation:type_name -> steer.Generation
+	2,  // 10: steer.Settings.former_contracts:type_name -> steer.FormerContract
+	3,  // 11: steer.FormerContract.contract:type_name -> steer.InvoicedContract
+	4,  // 12: steer.InvoicedContract.tiers:type_name -> steer.InvoicedTier
+	1,  // 13: steer.SettingsHistory.versions:type_name -> steer.Settings
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_operator_proto_init() }
@@ -1239,7 +1482,7 @@ func file_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operator_proto_rawDesc), len(file_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

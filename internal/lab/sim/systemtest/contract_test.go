@@ -103,9 +103,7 @@ func (m *billingMonth) startEvent(start time.Time, world *scenario.Scenario) *sy
 func (m *billingMonth) finishEvent(start time.Time) []invoice.Invoice {
 	s := m.last
 	s.RunUntil(clock.FromDuration(s.Scenario.Duration))
-	invoices, err := invoice.List(s.getLedger().GetHistory().Snapshot().Versions, s.getLedger().ListSpendPeriods(0, math.MaxInt64),
-		func(contract *config.Contract) (time.Time, time.Time) { return contract.FindBillingMonth(start) })
-	require.NoError(m.t, err)
+	invoices := invoice.List(s.getLedger().GetHistory().GetCurrent(), s.getLedger().ListSpendPeriods(0, math.MaxInt64), invoice.Month{Instant: start, IsCurrent: true})
 	result, err := s.Finish()
 	require.NoError(m.t, err)
 	if result.Violations.Sum() > 0 || result.StallRatio > 0.01 {
