@@ -77,12 +77,11 @@ func (c *cache[K, V]) find(key K) *V {
 type packager struct {
 	client http.Client
 	// files and streamMaps are keyed by URL, and the other caches by a playlist's path. mapByPlaylist holds strings.
-	files         cache[string, remoteFile]
-	streamMaps    cache[string, streamMap]
-	mapByPlaylist cache[string, atomic.Value]
-	segments      cache[string, segmentIndex]
-	// The sizes of new segments have their own queue, so that they never wait for another playlist's DVR window.
-	newSizes, oldSizes  sizeQueue
+	files               cache[string, remoteFile]
+	streamMaps          cache[string, streamMap]
+	mapByPlaylist       cache[string, atomic.Value]
+	segments            cache[string, segmentIndex]
+	oldSizes            sizeQueue
 	unexpectedReadCount atomic.Int64
 }
 

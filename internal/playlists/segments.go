@@ -22,8 +22,10 @@ const (
 	// those that wait for their turn.
 	maxSizeRequestCount = 32
 	maxQueuedSizeCount  = 8192
-	// newSegmentCount is the number of a playlist's last segments whose sizes do not queue behind older ones.
-	newSegmentCount = 8
+	// newSegmentCount is the number of a playlist's last segments whose sizes do not queue behind older ones. A larger burst than
+	// maxNewSizeRequestCount can overflow a small server's listen queue, which costs a second.
+	newSegmentCount        = 8
+	maxNewSizeRequestCount = 4
 	// uploadTimeout is the time by which a segment may reach the origin after the playlist that lists it.
 	uploadTimeout = 2 * time.Second
 	// maxDateError is the most by which a segment's time varies between reloads, if it follows from an earlier date in whole seconds.
@@ -35,6 +37,8 @@ const (
 type segmentIndex struct {
 	mutex      sync.Mutex
 	bySequence map[int64]*segmentRecord
+	// newSizes is the playlist's own queue, so that its newest segments never wait for another's DVR window.
+	newSizes sizeQueue
 	// hasSizes means that the packager has answered a request for the size of some segment.
 	hasSizes atomic.Bool
 }
@@ -62,6 +66,7 @@ func (x *segmentIndex) listRecords(playlist *hls.MediaPlaylist, ends []time.Time
 	hasGrown = x.bySequence != nil && x.bySequence[playlist.GetEndSequence()-1] == nil
 	if x.bySequence == nil {
 		x.bySequence = map[int64]*segmentRecord{}
+		x.newSizes.slots = make(chan struct{}, maxNewSizeRequestCount)
 	}
 	records = make([]*segmentRecord, len(ends))
 	for index, end := range slices.Backward(ends) {
@@ -123,7 +128,7 @@ func (p *packager) startSizeReads(origin string, playlist *hls.MediaPlaylist, in
 	for position, record := range slices.Backward(records) {
 		queue := &p.oldSizes
 		if position >= len(records)-newSegmentCount {
-			queue = &p.newSizes
+			queue = &index.newSizes
 		}
 		switch segment := &playlist.Segments[position]; {
 		case record.sizeRead != nil:

@@ -56,7 +56,6 @@ func NewServer(getTopology func() *topology.Topology, requestSchedule func(group
 	// Otherwise most requests for a DVR window's sizes would need a handshake.
 	transport.MaxIdleConnsPerHost = 2 * maxSizeRequestCount
 	s.packager.client = http.Client{Transport: transport, Timeout: readTimeout}
-	s.packager.newSizes.slots = make(chan struct{}, maxSizeRequestCount)
 	s.packager.oldSizes.slots = make(chan struct{}, maxSizeRequestCount)
 	return s
 }
