@@ -86,11 +86,11 @@ const (
 // route is the meaning of one path pattern.
 type route struct {
 	pattern *regexp.Regexp
-	// patternText is the pattern as the stream map has it.
-	patternText string
-	kind        fileKind
-	stream      *Stream
-	track       *Track
+	// patternText is the pattern as the stream map has it, and prefix its part before any wildcard.
+	patternText, prefix string
+	kind                fileKind
+	stream              *Stream
+	track               *Track
 	// ladder is nil unless track is video, and then ladder[rung] is track.
 	ladder []Track
 	rung   int
@@ -159,6 +159,9 @@ func ParseRoutes(files ...[]byte) (*Routes, error) {
 			}
 		}
 	}
+	for _, candidates := range routes.byShape {
+		slices.SortStableFunc(candidates, func(a, b route) int { return b.digitCount - a.digitCount })
+	}
 	return routes, nil
 }
 
@@ -217,15 +220,21 @@ func (r *Routes) addPattern(pattern string, target route) (err error) {
 	shape := getShape(pattern)
 	target.digitCount = len(pattern) - len(shape) - strings.Count(pattern, Wildcard)
 	target.patternText = pattern
-	for _, other := range r.byShape[shape] {
-		isExclusive := target.isNumbered() && other.isNumbered() && (!target.isKey || !other.isKey)
+	target.prefix, _, _ = strings.Cut(pattern, Wildcard)
+	routes, isNumbered := r.byShape[shape], target.isNumbered()
+	for index := 0; isNumbered && index < len(routes); index++ {
+		// Numbered channels all have one shape, so most pairs must cost little.
+		other := &routes[index]
+		if length := min(len(target.prefix), len(other.prefix)); target.prefix[:length] != other.prefix[:length] {
+			continue
+		}
+		isExclusive := other.isNumbered() && (!target.isKey || !other.isKey)
 		if other.stream.Channel != target.stream.Channel && isExclusive && areAmbiguous(other.patternText, pattern) {
 			return fmt.Errorf("the channels %q and %q both have the files that match %q and %q; correct the pattern of one, or rename its files",
 				other.stream.Channel, target.stream.Channel, other.patternText, pattern)
 		}
 	}
-	r.byShape[shape] = append(r.byShape[shape], target)
-	slices.SortStableFunc(r.byShape[shape], func(a, b route) int { return b.digitCount - a.digitCount })
+	r.byShape[shape] = append(routes, target)
 	return err
 }
 
