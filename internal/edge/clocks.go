@@ -2,7 +2,9 @@ package edge
 
 import (
 	"cmp"
+	"slices"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -18,6 +20,8 @@ type clockTable struct {
 	// observed are the clocks of the peers' own messages and of the clocks file. proven also has those that their owners have observed.
 	observed, proven player.ClockProofs
 	hasPeerMessage   bool
+	// relayedAt is when a pop-agent or a controller first listed this edge's clock, or 0.
+	relayedAt clock.Millis
 	// predecessors are the records of the clocks file that were valid at the start, oldest first.
 	predecessors []*message.StoredClocks
 	// write is the last one of the clocks file, which started at storedAt.
@@ -45,6 +49,14 @@ func (t *clockTable) recordProven(now clock.Millis, ids ...uint32) {
 		t.proven[player.ClockID(id)] = now
 	}
 	t.publishProven()
+}
+
+// recordRelayed takes the list of a node that sends the same one to the other edges.
+func (t *clockTable) recordRelayed(now clock.Millis, ids []uint32) {
+	if t.relayedAt == 0 && slices.Contains(ids, uint32(t.Own)) {
+		t.relayedAt = now
+	}
+	t.recordProven(now, ids...)
 }
 
 func (t *clockTable) deleteExpired(now clock.Millis) {
@@ -77,6 +89,21 @@ const clockProofTimeout = 2 * clock.Second
 func (e *Edge) CanDateGrants(now clock.Millis) bool {
 	hasPeerClocks := len(e.peers.peers) == 0 || e.clocks.hasPeerMessage
 	return hasPeerClocks && e.tokens.acceptedAt != 0 || now-e.env.StartedAt >= clockProofTimeout
+}
+
+// clockRelayDelay is the time in which every edge that reaches a relay asks it again: a member's health goes out once, and token
+// requests three times.
+const clockRelayDelay = healthInterval + tokenRequestInterval
+
+// IsClockAnnounced reports whether the edges that are no direct peers have learned this edge's clock. Until then they would take
+// its grants for expired. A member that reaches no relay can date no grant either, so its wait has no timeout.
+func (e *Edge) IsClockAnnounced(now clock.Millis) bool {
+	if e.clocks.relayedAt != 0 && now-e.clocks.relayedAt >= clockRelayDelay {
+		return true
+	}
+	t := e.GetTopology()
+	hasPool := func(region topology.RegionID) bool { return slices.ContainsFunc(t.Regions[region].Edges, t.IsPool) }
+	return !e.env.Self.IsMember() && (now-e.env.StartedAt >= clockProofTimeout || !slices.ContainsFunc(t.ListEdgeRegions(e.env.Self), hasPool))
 }
 
 // GetClocks returns the clocks whose times the edge can interpret.

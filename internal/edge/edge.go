@@ -45,6 +45,8 @@ type Edge struct {
 	experience experienceCounter
 	supply     supplyState
 	isFrozen   bool
+	// isAwaitingOrders means that isFrozen is not known yet. A heartbeat would then let a leader raise the groups' ceilings.
+	isAwaitingOrders bool
 }
 
 // Counters are totals since the edge started.
@@ -75,6 +77,7 @@ func New(env role.Environment, observer Observer) *Edge {
 		forwarder:  telemetry.NewForwarder(env),
 		experience: newExperienceCounter(env),
 	}
+	e.isAwaitingOrders = env.Self.IsMember()
 	e.channels.totals = make([]channelTotal, len(env.Settings.Topology.Channels))
 	e.Handler = polling.NewHandler(e)
 	e.statistics.reconfigure(env.Settings.Topology, env.StartedAt)
@@ -111,7 +114,7 @@ func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 			e.counters.RejectedBatchCount++
 		}
 	case *message.TokenGrants:
-		e.clocks.recordProven(now, m.ObservedClocks...)
+		e.clocks.recordRelayed(now, m.ObservedClocks)
 		e.recordLiveEdges(now, m.LiveEdges)
 		e.tokens.accept(now, from, m, e.dispatcher.RecordSignal)
 	case *message.Credit:
@@ -121,7 +124,11 @@ func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 	case *message.EdgeHealth:
 		e.peers.record(now, from, m)
 		e.RecordRenewedSessions(now, m.RenewedSessions)
-		e.clocks.recordProven(now, m.ObservedClocks...)
+		if e.env.Self.IsMember() {
+			e.clocks.recordRelayed(now, m.ObservedClocks)
+		} else {
+			e.clocks.recordProven(now, m.ObservedClocks...)
+		}
 		e.clocks.hasPeerMessage = true
 		if e.clocks.recordPeer(now, m.Clock) {
 			// The new incarnation needs its predecessor's clock before the first session returns.
@@ -138,7 +145,9 @@ func (e *Edge) Tick(now clock.Millis) {
 	e.reviewSessions(now)
 	e.forwarder.Tick(now)
 	e.sendUsage(now)
-	e.leases.sendHeartbeats(now, e.isFrozen)
+	if !e.isAwaitingOrders {
+		e.leases.sendHeartbeats(now, e.isFrozen)
+	}
 	e.leases.storePositions()
 	e.tokens.sendRequests(now, e.dispatcher.BuildObservation)
 	e.clocks.deleteExpired(now)

@@ -16,6 +16,9 @@ import (
 // SetFrozen starts or ends the emergency freeze.
 func (e *Edge) SetFrozen(isFrozen bool) { e.isFrozen = isFrozen }
 
+// ConfirmOrders tells a pool's member that it has the current settings and freeze.
+func (e *Edge) ConfirmOrders() { e.isAwaitingOrders = false }
+
 // needsGuard reports whether the edge directs the session at all. An unsteered session that chose its own path and
 // holds no ceiling is only charged. Any other stays within the credit and the tokens, even if it is unsteered.
 func needsGuard(s *session, report *player.Report) bool {

@@ -279,6 +279,8 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		result.UnreadyReason = "it is starting, stopping or cut off, and sends its players to a peer"
 	case e.tokens.acceptedAt == 0:
 		result.UnreadyReason = "it has not reached a pop-agent yet"
+	case !e.IsClockAnnounced(now):
+		result.UnreadyReason = "the other edges do not know its clock yet"
 	case !e.supply.isKnown:
 		result.UnreadyReason = "no shard has sold it credit or confirmed the budget yet"
 	}

@@ -32,10 +32,8 @@ type Agent struct {
 	meterSentAt     clock.Millis
 	cleanedAt       clock.Millis
 	// edgeClocks lets an edge date the directives of its predecessor, and of peers that restarted with it.
-	edgeClocks player.ClockProofs
-	// listedClocks is edgeClocks.ListClocks, or nil. Sent messages share it.
-	listedClocks []uint32
-	liveEdges    liveEdges
+	edgeClocks player.ClockRelay
+	liveEdges  liveEdges
 	// clockConfirmedAt and clockContradictedAt are when the last plausible and the last implausible timestamp arrived.
 	clockConfirmedAt, clockContradictedAt clock.Millis
 	// confirmedRequestAt is the time of the newest request whose reply an edge has confirmed.
@@ -93,7 +91,7 @@ type popState struct {
 
 // New returns an agent that assumes that a predecessor granted all headroom, unless it inherits a state.
 func New(env role.Environment) *Agent {
-	a := &Agent{edgeClocks: player.ClockProofs{}, verdicts: verdictTable{}, env: env}
+	a := &Agent{verdicts: verdictTable{}, env: env}
 	a.liveEdges.byClock = map[player.ClockID]liveEdge{}
 	a.files = durable.NewFileSet(env.FileSystem, env.DataDirectory, env.RunInBackground, env.Logger)
 	a.loadPeerVersions()
@@ -215,13 +213,13 @@ func (a *Agent) grantTokens(now clock.Millis, edge topology.NodeID, requests *me
 		AgentIncarnation: a.env.Incarnation, AgentStartMs: int64(a.env.StartedAt),
 		NewestPeers: a.relayNewestPeers(now, requests.ReachedAgents), InheritedPops: a.listInheritedPops(now),
 	}
-	a.edgeClocks[player.NewClockID(requests.EdgeIncarnation)] = now
-	if clock.Millis(requests.AcceptedRequestMs)/clock.Second != clock.Millis(requests.SentAtMs)/clock.Second {
-		if len(a.listedClocks) != len(a.edgeClocks) {
-			a.listedClocks = a.edgeClocks.ListClocks()
-		}
-		reply.ObservedClocks = a.listedClocks
+	a.edgeClocks.RecordProof(now, player.NewClockID(requests.EdgeIncarnation))
+	isListDue := clock.Millis(requests.AcceptedRequestMs)/clock.Second != clock.Millis(requests.SentAtMs)/clock.Second
+	if isListDue {
 		reply.LiveEdges = a.liveEdges.listRegions(a.env.Settings.Topology, edge)
+	}
+	if isListDue || now-a.edgeClocks.AddedAt <= clock.Second {
+		reply.ObservedClocks = a.edgeClocks.ListClocks()
 	}
 	a.liveEdges.recordRequests(now, edge, requests)
 	for _, request := range requests.Requests {
@@ -311,7 +309,6 @@ func (a *Agent) Tick(now clock.Millis) {
 		a.cleanedAt = now
 		a.edgeClocks.DeleteExpired(now)
 		a.verdicts.deleteExpired(now)
-		a.listedClocks = nil
 		a.liveEdges.rebuildLists(now, a.env.Settings.Topology)
 		for _, p := range a.pops {
 			if p != nil {

@@ -105,7 +105,7 @@ func (s *service) reloadSigningKeys() error {
 
 func (s *service) finishTick(now clock.Millis, n *node.Node) {
 	core := node.GetCore[*edge.Edge](n)
-	if core.CanDateGrants(now) && n.HasCurrentOrders() {
+	if core.CanDateGrants(now) && n.MayServe() {
 		s.startServing()
 	}
 	s.deliverPushes(now, core)

@@ -489,7 +489,7 @@ type TokenGrants struct {
 	// newest_peers relays the newest of all edges' reached_agents, for each agent that shares a PoP with the sender.
 	NewestPeers []*AgentProcess `protobuf:"bytes,6,rep,name=newest_peers,json=newestPeers,proto3" json:"newest_peers,omitempty"`
 	// observed_clocks identifies the clocks of the edges that the agent has observed recently. It is set until the edge has
-	// accepted a grant, and then once a second.
+	// accepted a grant, for a second after the agent has observed a new clock, and otherwise once a second.
 	ObservedClocks []uint32 `protobuf:"varint,20,rep,packed,name=observed_clocks,json=observedClocks,proto3" json:"observed_clocks,omitempty"`
 	// inherited_pops are those that the sender has just taken over from their other agent. The edge asks it for their tokens.
 	InheritedPops []uint32 `protobuf:"varint,21,rep,packed,name=inherited_pops,json=inheritedPops,proto3" json:"inherited_pops,omitempty"`

@@ -40,6 +40,40 @@ func (p ClockProofs) ListClocks() (ids []uint32) {
 	return ids
 }
 
+// ClockRelay collects the clocks of the edges that reach one node, for edges that do not reach each other. Its zero value is empty.
+type ClockRelay struct {
+	proofs ClockProofs
+	// listed is proofs.ListClocks, or nil. Sent messages share it.
+	listed []uint32
+	// AddedAt is when the newest clock was first proven.
+	AddedAt clock.Millis
+}
+
+// RecordProof notes a message from the edge whose clock is id.
+func (r *ClockRelay) RecordProof(now clock.Millis, id ClockID) {
+	if r.proofs == nil {
+		r.proofs = ClockProofs{}
+	}
+	if _, isProven := r.proofs[id]; !isProven {
+		r.listed, r.AddedAt = nil, now
+	}
+	r.proofs[id] = now
+}
+
+// DeleteExpired deletes the proofs that are older than ProofLifetime.
+func (r *ClockRelay) DeleteExpired(now clock.Millis) {
+	r.proofs.DeleteExpired(now)
+	r.listed = nil
+}
+
+// ListClocks returns the identifiers in ascending order. The caller must not modify them.
+func (r *ClockRelay) ListClocks() []uint32 {
+	if r.listed == nil {
+		r.listed = r.proofs.ListClocks()
+	}
+	return r.listed
+}
+
 // Clocks is the set of clocks whose times an edge can interpret. It is immutable.
 type Clocks struct {
 	Own ClockID

@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/nodestatus"
+	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/link"
@@ -37,6 +38,8 @@ type poolState struct {
 	healthiest map[topology.NodeID]memberHealth
 	// groupProgress is used on a relay. It has the furthest of the members' recent EdgeHealth.GroupsCompleteUntilMs.
 	groupProgress map[uint32]shardProgress
+	// memberClocks is used on a controller, so that the members know each other's clocks without any pop-agent.
+	memberClocks player.ClockRelay
 	// memberDeletedAt is when the node last forgot a member.
 	memberDeletedAt clock.Millis
 }
@@ -52,9 +55,14 @@ type shardProgress struct {
 	receivedAt      clock.Millis
 }
 
-// HasCurrentOrders reports whether the node may serve players. A member starts with nothing but a deployment file, so it may
-// not until it has the settings and the freeze of the nodes that have disks.
+// HasCurrentOrders reports whether the node has the settings and the freeze of the nodes that have disks. A member starts
+// with nothing but a deployment file.
 func (n *Node) HasCurrentOrders() bool { return !n.isAwaitingOrders }
+
+// MayServe reports whether the node may answer players: it has its orders, and the other edges can date its grants.
+func (n *Node) MayServe() bool {
+	return n.HasCurrentOrders() && (n.isClockAnnounced == nil || n.isClockAnnounced(n.now))
+}
 
 // checkOrders ends a member's wait once no reachable node has later orders. It gives the slower nodes ledgerTimeout to answer,
 // because the first may be cut off or on an old disk.
@@ -72,6 +80,9 @@ func (n *Node) checkOrders() {
 	}
 	hasAllAnswers := len(answers) == len(peers) || n.now-n.startedAt >= ledgerTimeout
 	n.isAwaitingOrders = 2*len(witnesses) <= len(answers) || !hasAllAnswers || slices.ContainsFunc(witnesses, hasLaterOrders)
+	if !n.isAwaitingOrders {
+		n.confirmOrders()
+	}
 }
 
 func rankHealth(health *message.EdgeHealth) int {
@@ -93,6 +104,10 @@ func (n *Node) relayHealth(member topology.NodeID, header *message.LinkHeader, h
 	}
 	reply := proto.CloneOf(best.health)
 	reply.GroupsCompleteUntilMs = n.mergeGroupProgress(health.GroupsCompleteUntilMs)
+	if n.role == config.RoleController {
+		n.memberClocks.RecordProof(n.now, player.ClockID(health.Clock))
+		reply.ObservedClocks = n.memberClocks.ListClocks()
+	}
 	n.Send(member, reply)
 	if header.GetFreezeRank() < n.links.FreezeRank {
 		n.Send(member, n.freeze)
@@ -117,6 +132,7 @@ func (n *Node) mergeGroupProgress(own map[uint32]int64) map[uint32]int64 {
 func (n *Node) listMembers() []link.PeerState { return n.links.ListPeers(topology.NodeID.IsMember) }
 
 func (n *Node) deleteSilentMembers() {
+	n.memberClocks.DeleteExpired(n.now)
 	for _, member := range n.listMembers() {
 		if silence := n.now - member.ReceivedAt; silence > memberTimeout || member.Header.GetIsStopping() && silence > stoppedMemberTimeout {
 			n.links.DeletePeer(member.ID)

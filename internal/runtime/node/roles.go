@@ -48,6 +48,10 @@ type registration struct {
 	// setFrozen applies the emergency freeze, and sendToPeers passes it to the other nodes of the role.
 	setFrozen   func(isFrozen bool)
 	sendToPeers func(payload proto.Message)
+	// confirmOrders tells a pool's member that it has the current settings and freeze.
+	confirmOrders func()
+	// isClockAnnounced reports whether the other edges know the clock of this one.
+	isClockAnnounced func(now clock.Millis) bool
 	// setWrongClock tells the core whether another node of its role may have a better clock.
 	setWrongClock func(isWrong bool)
 	// findReportLag returns how far the PoPs' timestamps lag the node's clock, which is evidence in clock votes.
@@ -61,6 +65,7 @@ func startEdge(env role.Environment, observer Observer) (registration, error) {
 	return registration{
 		core: core, fillStatus: core.FillStatus, handOver: core.HandOver,
 		setFrozen: core.SetFrozen, sendToPeers: core.SendToPeers, setWrongClock: core.SetWrongClock,
+		confirmOrders: core.ConfirmOrders, isClockAnnounced: core.IsClockAnnounced,
 	}, nil
 }
 

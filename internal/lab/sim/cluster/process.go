@@ -131,7 +131,7 @@ func (p *Process) GetStartTime() clock.Millis { return p.startedAt }
 func (p *Process) Submit(call Call) { p.selectReceiver(nil).enqueue(input{call: call}) }
 
 func (p *Process) enqueue(next input) {
-	if p.node != nil && len(p.inbox) < maxInboxLength && (next.call == nil || p.node.HasCurrentOrders()) {
+	if p.node != nil && len(p.inbox) < maxInboxLength && (next.call == nil || p.node.MayServe()) {
 		p.inbox = append(p.inbox, next)
 	} else if next.call != nil {
 		next.call.Refuse()
