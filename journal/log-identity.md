@@ -12,6 +12,7 @@ Two tests counted a repeated log twice: [under another PoP](bugs/log-repeat-unde
 | **Give it to the PoP of its first arrival** | Chosen. The minimum of the arrival times merges in any order, and a stored line without one is the earliest. |
 
 A line has the same priority in every sample, so the part of one PoP's sample that another had first is estimated like the sum itself. In the test, repeats of whole deliveries are exact at 100,000 lines, and regrouped ones within 3.3% of the larger PoP.
+I first applied this to all lines. A test of memory then lost 95% of its spend, because its 20 PoPs logged the same requests under their own names. A PoP that the sender names depends on no settings, so such a line now counts for it in any case.
 If a leader counts the later arrival before it hears of the earlier one, the line still counts twice. That needs both to arrive within about a round, around a change of the settings.
 
 ## After an upgrade

@@ -11,7 +11,13 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-const usageInterval = clock.Second
+const (
+	usageInterval = clock.Second
+	// An edge keeps stored lines for restored ledgers, and to send only those that change a sample. It forgets a window that has
+	// been over for storedLogRetention, and unchanged for logSweepInterval.
+	storedLogRetention = 2 * clock.Hour
+	logSweepInterval   = 30 * clock.Second
+)
 
 // usageReporter tells the ledgers what the logs of declared PoPs show, and what each channel costs.
 type usageReporter struct {
@@ -19,6 +25,9 @@ type usageReporter struct {
 	// receiptSignal, unless nil, is closed at the next receipt.
 	receiptSignal chan struct{}
 	sentAt        clock.Millis
+	// sweptVersion was the version of logs at sweptAt.
+	sweptVersion uint64
+	sweptAt      clock.Millis
 	// loggedAtMs is the time of the newest line, by PoP index.
 	loggedAtMs []int64
 }
@@ -32,10 +41,6 @@ func (e *Edge) CountLogLines(now clock.Millis, key linesample.Key, lines []lines
 	// Any other PoP reports these bytes with its meter.
 	if !t.Pops[key.Pop].IsDeclared || !key.IsOpen(now, t.Windows) || e.usage.logs.IsClosed(t, key.Window) {
 		return 0
-	}
-	arrivalRank := key.RankArrival(now, t.Windows)
-	for index := range lines {
-		lines[index].ArrivalRank = arrivalRank
 	}
 	e.usage.logs.AddDelivery(key, lines)
 	return e.usage.logs.GetVersion()
@@ -63,7 +68,12 @@ func (e *Edge) CheckLogLinesStored(now clock.Millis, version uint64, firstWindow
 }
 
 func (e *Edge) deleteExpiredLogs(now clock.Millis) {
-	e.usage.logs.DeleteBefore(linesample.FindFirstRetainedWindow(now, e.env.Settings.Topology.Windows))
+	u, t := &e.usage, e.env.Settings.Topology
+	u.logs.DeleteBefore(linesample.FindFirstRetainedWindow(now, t.Windows))
+	if now-u.sweptAt >= logSweepInterval {
+		u.logs.ForgetUnchanged(t.Windows.WindowAt(now-storedLogRetention), min(u.sweptVersion, u.logs.FindStoredVersion(t)))
+		u.sweptAt, u.sweptVersion = now, u.logs.GetVersion()
+	}
 }
 
 func (e *Edge) requestLogReceipts(now clock.Millis) <-chan struct{} {

@@ -34,8 +34,8 @@ func TestLinesThatALedgerOrTheEdgeHasDroppedAreNotConfirmed(t *testing.T) {
 	lines := []linesample.Line{{Hash: 1, ByteCount: 7}}
 	version := f.edge.CountLogLines(f.now, key, lines, 0)
 	f.receiveLogReceipts(&message.LogReceipt{Version: version})
-	if lines[0].ArrivalRank == 0 || f.edge.CheckLogLinesStored(f.now, version, key.Window) != nil {
-		t.Errorf("the line %+v is not confirmed, or has no rank", lines[0])
+	if f.edge.CheckLogLinesStored(f.now, version, key.Window) != nil {
+		t.Error("the line is not confirmed")
 	}
 	f.receiveLogReceipts(&message.LogReceipt{Version: version, FirstOpenWindow: new(int64(key.Window + 1))})
 	if f.edge.CheckLogLinesStored(f.now, version, key.Window) == nil || f.edge.CountLogLines(f.now, key, lines, 0) != 0 {
@@ -44,6 +44,23 @@ func TestLinesThatALedgerOrTheEdgeHasDroppedAreNotConfirmed(t *testing.T) {
 	f.receiveLogReceipts(&message.LogReceipt{Version: version})
 	if f.edge.CheckLogLinesStored(f.now+48*clock.Hour, version, key.Window) == nil {
 		t.Error("a line is confirmed after its window has expired")
+	}
+}
+
+func TestEdgeForgetsAnOldWindowOnlyOnceItIsStored(t *testing.T) {
+	f, key := newLogFixture()
+	old := linesample.Key{Window: f.edge.env.Settings.Topology.Windows.WindowAt(f.now - 4*clock.Hour), Pop: key.Pop}
+	f.edge.CountLogLines(f.now, old, []linesample.Line{{Hash: 1, ByteCount: 7}}, 0)
+	version := f.edge.CountLogLines(f.now, key, []linesample.Line{{Hash: 2, ByteCount: 7}}, 0)
+	for _, expectedCount := range []int{2, 1} {
+		f.advance(3 * logSweepInterval)
+		if samples := f.edge.usage.logs.EncodeChanges(0).Samples; len(samples) != expectedCount {
+			t.Errorf("the edge has the samples %v, expected %d", samples, expectedCount)
+		}
+		f.receiveLogReceipts(&message.LogReceipt{Version: version})
+	}
+	if later := f.edge.CountLogLines(f.now, old, []linesample.Line{{Hash: 3, ByteCount: 7}}, 0); later <= version {
+		t.Errorf("a further line of the old window has the version %d, expected more than %d", later, version)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog/logtest"
+	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/message"
 )
 
@@ -25,6 +26,24 @@ func TestRequestIDIdentifiesALineWhateverItsShipperAdds(t *testing.T) {
 		}
 	}
 	expectEqual(t, "bytes", v.sumLoggedBytes(popA), 4)
+}
+
+func TestEqualLinesCountForEachPopThatTheSenderNames(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	line := fmt.Sprintf(`{"time":%d,"token":%q,"bytes":7,"request_id":"1"`, *v.now, v.token)
+	v.postLog("pop=cdn-a", line+"}")
+	v.postLog("", line+`,"pop":"cdn-b"}`)
+	expectEqual(t, "bytes", [2]int64{v.sumLoggedBytes(popA), v.sumLoggedBytes(popB)}, [2]int64{7, 7})
+}
+
+func TestRepeatCountsOnceAfterItsHostHasMovedToAnotherPop(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	body := fmt.Sprintf(`{"reqTimeSec":%d,"reqId":"1","reqHost":"b.example","reqPath":"s/%s/1.m4s","bytes":7}`, *v.now, v.token)
+	v.postLog("format=akamai", body)
+	*v.now += interval
+	v.editDeployment("https://b.example", "https://a.example", "https://a.example", "https://b.example")
+	v.postLog("format=akamai", body)
+	expectEqual(t, "bytes", fmt.Sprint(v.edge.logs.SumBytes()), fmt.Sprint(map[linesample.Key]int64{{Pop: popA}: 0, {Pop: popB}: 7}))
 }
 
 func TestLineThatAnEarlierReleaseStoredIsARepeat(t *testing.T) {

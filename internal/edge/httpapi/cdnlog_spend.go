@@ -29,6 +29,8 @@ type spendLines struct {
 	textHashes []uint64
 	// hasRequestID means that those differ.
 	hasRequestID bool
+	// inferredIndices are those of the lines whose PoP the sender has not named.
+	inferredIndices []int
 }
 
 // addSpend adds the line of request, whose text has textHash.
@@ -51,6 +53,9 @@ func (b *logBatch) addSpend(request *cdnlog.Request, pop topology.PopID, textHas
 	if len(request.ID) > 0 {
 		line.Hash, spend.hasRequestID = hashRequest(request), true
 	}
+	if len(request.Pop) == 0 && len(b.popName) == 0 {
+		spend.inferredIndices = append(spend.inferredIndices, len(spend.lines))
+	}
 	spend.lines, spend.textHashes = append(spend.lines, line), append(spend.textHashes, textHash)
 }
 
@@ -58,7 +63,7 @@ func (b *logBatch) addSpend(request *cdnlog.Request, pop topology.PopID, textHas
 // use the same one, as Varnish does.
 func hashRequest(request *cdnlog.Request) uint64 {
 	hash := combineHashes(uint64(request.At), uint64(request.ByteCount))
-	for _, text := range [...][]byte{request.ID, request.Token, request.Path} {
+	for _, text := range [...][]byte{request.ID, request.Token, request.Host, request.Path} {
 		hash = combineHashes(hash, xxhash.Sum64(text))
 	}
 	return hash
@@ -79,6 +84,10 @@ func (b *logBatch) storeSpend(ctx context.Context) error {
 	for key, spend := range b.linesByKey {
 		if err := b.selectHashes(ctx, key, spend); err != nil {
 			return err
+		}
+		arrivalRank := key.RankArrival(b.flushedAt, b.catalog.topology.Windows)
+		for _, index := range spend.inferredIndices {
+			spend.lines[index].ArrivalRank = arrivalRank
 		}
 		if version := b.countLines(key, spend.lines); version > 0 {
 			b.version, firstWindow = max(b.version, version), min(firstWindow, key.Window)

@@ -24,7 +24,7 @@ type sharedLine struct {
 	holders []holder
 }
 
-// precedes reports whether a line counts for h rather than for other. Earlier releases have counted it for each of their PoPs.
+// precedes reports whether a line counts for h rather than for other.
 func (h holder) precedes(other holder) bool {
 	return h.arrivalRank < other.arrivalRank || h.arrivalRank == other.arrivalRank && h.arrivalRank > 0 && h.pop < other.pop
 }

@@ -41,9 +41,9 @@ func (k Key) IsOpen(now clock.Millis, windows topology.BudgetWindows) bool {
 	return k.Window <= windows.WindowAt(now+maxLead) && k.Window >= findFirstOpenWindow(now, windows)
 }
 
-// RankArrival returns a positive number that grows with each second of now, at which k must be open.
+// RankArrival returns a positive number that grows with each second of now.
 func (k Key) RankArrival(now clock.Millis, windows topology.BudgetWindows) uint32 {
-	return 1 + uint32((now+maxLead-windows.StartOf(k.Window))/clock.Second)
+	return 1 + uint32(max(0, now+maxLead-windows.StartOf(k.Window))/clock.Second)
 }
 
 func findFirstOpenWindow(now clock.Millis, windows topology.BudgetWindows) topology.BudgetWindow {
@@ -65,7 +65,8 @@ type Line struct {
 	OffsetMs uint32
 	// LineCount is set in the entry for a whole delivery.
 	LineCount uint32
-	// ArrivalRank is the result of Key.RankArrival. It is 0 for a line that an earlier release has stored.
+	// ArrivalRank is the result of Key.RankArrival. A line with 0 counts for its PoP even if another has it too. Such a
+	// line names its PoP, or was stored by an earlier release.
 	ArrivalRank uint32
 }
 

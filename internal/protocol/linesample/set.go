@@ -196,6 +196,7 @@ func (s *Set) addEntry(total *keyedTotal, kind entryKind, line Line) {
 func (s *Set) recordChange(total *keyedTotal, kind entryKind, line Line) {
 	total.byteCount, total.samples.repeats = 0, nil
 	s.version++
+	total.samples.version = s.version
 	s.changes.appendChange(change{s.version, total, line, kind})
 	if s.changes.length > 2*s.compactedCount+maxChangeCount {
 		s.compact()
@@ -203,7 +204,9 @@ func (s *Set) recordChange(total *keyedTotal, kind entryKind, line Line) {
 }
 
 func (s *Set) compact() {
-	s.changes.deleteChanges(func(c *change) bool { return s.isDeleted(c.total.Window) || !c.total.holdsEntry(c.kind, c.line) })
+	s.changes.deleteChanges(func(c *change) bool {
+		return s.windows[c.total.Window] != c.total.samples || !c.total.holdsEntry(c.kind, c.line)
+	})
 	s.compactedCount = s.changes.length
 }
 
@@ -217,8 +220,16 @@ func (s *Set) DeleteBefore(first topology.BudgetWindow) {
 		return
 	}
 	s.firstWindow = new(int64(first))
-	maps.DeleteFunc(s.windows, func(window topology.BudgetWindow, _ *windowSamples) bool { return window < first })
-	s.compact()
+	s.ForgetUnchanged(first, s.version)
+}
+
+// ForgetUnchanged deletes the totals of the windows before end that have no change after version. They may start again.
+func (s *Set) ForgetUnchanged(end topology.BudgetWindow, version uint64) {
+	windowCount := len(s.windows)
+	maps.DeleteFunc(s.windows, func(window topology.BudgetWindow, w *windowSamples) bool { return window < end && w.version <= version })
+	if len(s.windows) < windowCount {
+		s.compact()
+	}
 }
 
 // IsFull reports whether s has more windows than a ledger needs while its leader closes them.

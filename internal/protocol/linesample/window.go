@@ -6,11 +6,13 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 )
 
-// windowSamples has the totals of one budget window. An edge selects a line's PoP by its present settings and keys, so a
+// windowSamples has the totals of one budget window. An edge infers a line's PoP from its present settings and keys, so a
 // repeat can arrive under another PoP. The line then counts only for the PoP of its first arrival.
 type windowSamples struct {
 	totals            map[topology.PopID]*keyedTotal
 	lines, deliveries lineIndex
+	// version is that of the window's last change.
+	version uint64
 	// repeats is the result of getRepeats for each PoP, or nil after a change.
 	repeats map[topology.PopID]repeatSum
 }
