@@ -19,6 +19,8 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [Pacing](pacing.md)
 - [Judging meter readings](meter-plausibility.md)
 - [Late logs as spend](cdn-logs.md)
+- [A log line's identity](log-identity.md)
+- [A PoP's spend from its counter, its logs and its estimates](pop-spend.md)
 
 ## The deleted budget design
 
