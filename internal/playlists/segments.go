@@ -158,17 +158,19 @@ func (p *packager) readSize(queue *sizeQueue, index *segmentIndex, fileURL strin
 	for failureCount := 0; ; {
 		status, byteCount := p.requestSize(queue, fileURL)
 		isMissing := (status == http.StatusNotFound || status == http.StatusForbidden) && mayBeUploading && time.Now().Before(uploadDeadline)
-		if status == http.StatusOK {
+		switch {
+		case status == http.StatusOK:
 			index.hasSizes.Store(true)
 			return byteCount
-		} else if status == 0 || status >= http.StatusInternalServerError && status != http.StatusNotImplemented {
+		case status == 0 || status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
 			if failureCount++; failureCount == sizeAttemptCount {
 				return 0
 			}
-		} else if !isMissing {
+		case !isMissing:
 			return 0
 		}
-		if time.Sleep(sizeRetryInterval); isMissing && !index.hasSizes.Load() {
+		time.Sleep(sizeRetryInterval)
+		if isMissing && !index.hasSizes.Load() {
 			return 0
 		}
 	}
