@@ -1,9 +1,11 @@
 // Makes a player without steer's module leave a pathway that has sent no byte for 2 s. A slow response is never failed.
+// The first manifest and the keys have no other pathway, so they keep the player's own timeouts and retries.
 // Copy this file into your page. It needs content steering, but no steer. Except for Shaka Player, it uses internal
 // interfaces of the versions in package.json.
 
 const MIN_TIMEOUT_MS = 2000;
 const MAX_TIMEOUT_MS = 8000;
+const DELAY_WINDOW_MS = 6000;
 const CHECK_INTERVAL_MS = 100;
 const BAN_MS = 30_000;
 const RETRY_DELAY_MS = 1000;
@@ -11,15 +13,19 @@ const RETRY_DELAY_MS = 1000;
 /** One player's progress timeout, and the pathways that have failed it. */
 class Failover {
   timeoutMs = MIN_TIMEOUT_MS;
+  /** @type {{delayMs: number, recordedAt: number}[]} */
+  #samples = [];
   /** @type {Map<string, number>} */
   #bannedUntilByPathway = new Map();
 
   /**
-   * Adapts the timeout to a link with a long round trip.
+   * Sets timeoutMs to twice the longest delay of the last DELAY_WINDOW_MS. Playlists may come faster than segments, and audio faster than video.
    * @param {number} delayMs A request's time to its first byte, or to its timeout.
    */
   recordDelay(delayMs) {
-    this.timeoutMs = Math.min(Math.max(2 * delayMs, MIN_TIMEOUT_MS), MAX_TIMEOUT_MS);
+    const now = performance.now();
+    this.#samples = [...this.#samples.filter(({recordedAt}) => now - recordedAt < DELAY_WINDOW_MS), {delayMs, recordedAt: now}];
+    this.timeoutMs = Math.min(Math.max(...this.#samples.map((sample) => 2 * sample.delayMs), MIN_TIMEOUT_MS), MAX_TIMEOUT_MS);
   }
 
   /** @param {string} pathway */
@@ -99,7 +105,7 @@ export function buildHlsJsOptions(Hls) {
     /** @param {any[]} values */
     openAndSendXhr(...values) {
       super.openAndSendXhr(...values);
-      if (this.context.type !== 'steering-manifest') {
+      if (['level', 'audioTrack', 'subtitleTrack', 'media-fragment'].includes(this.context.type)) {
         failover.watchRequest(this.loader, this.context.url, () => this.loadtimeout());
       }
     }
@@ -142,7 +148,16 @@ export function configureDashJs(player) {
       retryAt = Math.min(Math.max(performance.now(), retryAt + RETRY_DELAY_MS), performance.now() + RETRY_DELAY_MS);
     }
   }
-  player.updateSettings({streaming: {retryAttempts: {MPD: 0, MediaSegment: 0, InitializationSegment: 0}}});
+  const firstMpdRetryCount = player.getSettings().streaming.retryAttempts.MPD;
+  let hasStream = false;
+  /** @param {boolean} value */
+  function setHasStream(value) {
+    hasStream = value;
+    player.updateSettings({streaming: {retryAttempts: {MPD: hasStream ? 0 : firstMpdRetryCount, MediaSegment: 0, InitializationSegment: 0}}});
+  }
+  setHasStream(false);
+  player.on('streamActivated', () => setHasStream(true));
+  player.on('streamTeardownComplete', () => setHasStream(false));
   player.addRequestInterceptor((/** @type {unknown} */ request) =>
     (performance.now() < retryAt ? new Promise((resolve) => setTimeout(resolve, retryAt - performance.now(), request)) : Promise.resolve(request)));
 
@@ -153,7 +168,7 @@ export function configureDashJs(player) {
       load: (/** @type {any} */ request, /** @type {any} */ response) => {
         load.call(this.parent, request, response);
         const xhr = getXhr();
-        if (request.timeout > 0) {
+        if (request.timeout > 0 && (hasStream || request.customData.request.type !== 'MPD')) {
           failover.watchRequest(xhr, request.url, () => expireRequest(xhr));
         }
       },
@@ -182,9 +197,9 @@ export function configureDashJs(player) {
   }, true);
   player.on('error', (/** @type {any} */ {error}) => {
     const request = error.data?.request;
-    if (request?.type === 'MPD' && player.isReady() && player.getActiveStream()) {
+    if (request?.type === 'MPD' && hasStream) {
       player.trigger('serviceLocationBlacklistAdd', {entry: request.serviceLocation});
-      setTimeout(() => player.isReady() && updater.refreshManifest(), 0);
+      setTimeout(() => hasStream && updater.refreshManifest(), 0);
     }
   });
 }
@@ -194,8 +209,10 @@ export function configureDashJs(player) {
  * @param {any} player
  */
 export function configureShaka(player) {
-  // A value of shaka.net.NetworkingEngine.RequestType. Only that of a manifest is lower.
+  // Values of RequestType and AdvancedRequestType of shaka.net.NetworkingEngine.
   const SEGMENT = 1;
+  const [MEDIA_PLAYLIST, MPD, MPD_PATCH] = [2, 4, 6];
+  const watchedRequests = new WeakSet();
   const failover = new Failover();
   const engine = player.getNetworkingEngine();
   // The attempts outlast a gate that holds an arrival for lack of headroom. A 4xx status gets two, as by default.
@@ -205,16 +222,18 @@ export function configureShaka(player) {
   // By default, the player finds a newly listed segment up to 1 s late.
   player.addEventListener('loaded', () => player.getManifestType() === 'HLS' && player.configure('streaming.updateIntervalSeconds', 0.1));
   engine.addEventListener('retry', (/** @type {Event} */ event) => isRefused && event.preventDefault());
-  engine.registerRequestFilter((/** @type {number} */ type, /** @type {any} */ request) => {
-    if (type <= SEGMENT && !request.uris[0].includes('_HLS_msn=')) {
+  engine.registerRequestFilter((/** @type {number} */ type, /** @type {any} */ request, /** @type {any} */ context = {}) => {
+    const isMpdReload = [MPD, MPD_PATCH].includes(context.type) && !context.isPreload && player.getManifestType();
+    if ((type === SEGMENT || context.type === MEDIA_PLAYLIST || isMpdReload) && !request.uris[0].includes('_HLS_msn=')) {
+      watchedRequests.add(request);
       request.retryParameters = {...request.retryParameters, connectionTimeout: failover.timeoutMs, stallTimeout: failover.timeoutMs};
     }
   });
-  player.addEventListener('downloadheadersreceived', (/** @type {any} */ {requestType, request}) =>
-    requestType <= SEGMENT && failover.recordDelay(request.timeToFirstByte ?? 0));
-  player.addEventListener('downloadfailed', (/** @type {any} */ {requestType, request, httpResponseCode, aborted}) => {
+  player.addEventListener('downloadheadersreceived', (/** @type {any} */ {request}) =>
+    watchedRequests.has(request) && failover.recordDelay(request.timeToFirstByte ?? 0));
+  player.addEventListener('downloadfailed', (/** @type {any} */ {request, httpResponseCode, aborted}) => {
     isRefused = httpResponseCode >= 400 && httpResponseCode < 500 && request.attempt > 0;
-    if (requestType <= SEGMENT && aborted) {
+    if (watchedRequests.has(request) && aborted) {
       failover.recordDelay(request.retryParameters.connectionTimeout);
     }
   });
@@ -234,7 +253,7 @@ export function configureVideoJs(player) {
       ...options,
       beforeSend(/** @type {XMLHttpRequest} */ xhr) {
         options.beforeSend?.(xhr);
-        if (options.requestType !== 'content-steering-manifest') {
+        if (vhs.playlists?.main && ['hls-playlist', 'segment', 'segment-media-initialization'].includes(options.requestType)) {
           failover.watchRequest(xhr, options.uri, () => {
             leavePathway(player, failover);
             // With this flag, video.js repeats a segment's request, and excludes no rendition.

@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kiwara.example/steer/internal/protocol/telemetry"
@@ -63,6 +65,8 @@ type Origin struct {
 	server        nginxServer
 	// upstreamURL is where nginx pulls the stream.
 	upstreamURL string
+	// delayRequest is nil, or a test's function that runs before the upstream answers a request.
+	delayRequest atomic.Pointer[func(*http.Request)]
 
 	mutex     sync.Mutex
 	process   *Process

@@ -30,6 +30,9 @@ type upstream struct {
 }
 
 func (u upstream) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if delayRequest := u.origin.delayRequest.Load(); delayRequest != nil {
+		(*delayRequest)(request)
+	}
 	file := u.packager.waitForFile(request.URL.Path)
 	if file == nil {
 		http.NotFound(writer, request)
