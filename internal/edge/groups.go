@@ -85,11 +85,11 @@ func (e *Edge) ListGroupUpdates(known []uint64) (updates []*message.GroupUpdate)
 }
 
 // applyGroupCeiling sets the GroupKbps of report to its rung on pop. A player reports the bitrate of its variant, whichever segments
-// that lists.
+// that lists. A token keeps its group when steering.mode changes.
 func (e *Edge) applyGroupCeiling(report *player.Report, pop topology.PopID) {
 	report.GroupKbps = 0
 	t := e.env.Settings.Topology
-	if report.Kind == player.Module || pop == topology.NoPop || !t.Pops[pop].HasSharedPlaylists || !e.env.Settings.IsSteered(report.Session) {
+	if report.Kind == player.Module || report.LacksGroup || pop == topology.NoPop || !t.Pops[pop].HasSharedPlaylists {
 		return
 	}
 	id := group.Assign(t, report.Cohort, report.Session)

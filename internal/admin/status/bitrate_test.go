@@ -61,6 +61,8 @@ func TestEffectOfAChangeLeavesOutViewersThatNothingForces(t *testing.T) {
 		"module":           {isForced: true},
 		"standard":         {session: nodestatus.Session{LacksModule: true}},
 		"standard at gate": {nodestatus.Session{LacksModule: true}, func(d *config.Deployment) { d.Providers[0].Gate = config.GateSelfRun }, true},
+		"in a group":       {nodestatus.Session{LacksModule: true}, func(d *config.Deployment) { d.Providers[0].SharedPlaylists = true }, true},
+		"without a group":  {nodestatus.Session{LacksModule: true, LacksGroup: true}, func(d *config.Deployment) { d.Providers[0].SharedPlaylists = true }, false},
 	} {
 		deployment := roletest.NewDeployment()
 		if test.editDeployment != nil {

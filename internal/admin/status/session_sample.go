@@ -87,7 +87,7 @@ func (c *SessionSample) estimateEffectUnder(next *settings.Settings, ceilingKbps
 			isAboveLimit := rungKbps < kbps && limit < c.Settings.GetSessionLimit(c.Now, cohort, session.Channel)
 			isOnForbiddenPop := !next.IsPopAllowed(c.Now, cohort, session.Pop) && c.Settings.IsPopAllowed(c.Now, cohort, session.Pop)
 			pop := &next.Topology.Pops[session.Pop]
-			isEnforced := !session.LacksModule || pop.Gate != "" || pop.HasSharedPlaylists
+			isEnforced := !session.LacksModule || pop.Gate != "" || pop.HasSharedPlaylists && !session.LacksGroup
 			if isAboveLimit && !isEnforced || isOnForbiddenPop && session.IsPassive {
 				effect.UnforcedCount += c.Weight
 			}

@@ -82,7 +82,7 @@ func (d *Dispatcher) countSession(s *Session, kind player.Kind, pop topology.Pop
 	}
 	s.presence = presence{
 		expirySecond: d.getSecond() + min(uint32(lifetimeMs/1000)+2, expirySlotCount-1),
-		kbps:         uint16(min(kbps, math.MaxUint16)), pop: pop, class: view.classes[kind],
+		kbps:         uint16(min(kbps, math.MaxUint16)), pop: pop, class: view.getClass(kind, s.lacksGroup),
 	}
 	view.audience.add(s.presence, 1)
 }

@@ -86,7 +86,7 @@ func (c *decision) findPlayedRung() int {
 // target within the hysteresis would give that.
 func (d *Dispatcher) selectTargetRung(c *decision, pop topology.PopID, leaseKbps uint32) int {
 	ladder := c.channel.ladder
-	targetKbps := c.plan.pops[pop].targetsKbps[d.pops[pop].classes[c.Report.Kind]]
+	targetKbps := c.plan.pops[pop].targetsKbps[d.pops[pop].getClass(c.Report.Kind, c.Report.LacksGroup)]
 	rung := SelectRung(ladder, convertToKbps(targetKbps), c.Dither)
 	lastRung := int(c.session.targetRung) - 1
 	if lastRung < 0 && c.Report.Held.Kbps != 0 {
@@ -126,7 +126,7 @@ func (d *Dispatcher) selectStayRung(c *decision) int {
 		return rung
 	case report.Kind != player.Module && c.isp.links[view.Provider].isImpaired(c.now) && (c.isReversible || isBufferShort):
 		return 0
-	case view.classes[report.Kind] == telemetry.ClassFixed && (report.Kind == player.Passive || !view.isFailing):
+	case view.getClass(report.Kind, report.LacksGroup) == telemetry.ClassFixed && (report.Kind == player.Passive || !view.isFailing):
 		return rung
 	case report.Flags&player.Starting != 0 && (f.rateKbps == 0 || !c.isReversible), !c.isReversible && !isBufferShort:
 		return rung

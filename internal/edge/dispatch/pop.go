@@ -56,8 +56,8 @@ type popView struct {
 	isFailing, isSaturated bool
 	// isAlerted asks the edge to review the PoP's sessions.
 	isAlerted bool
-	// classes is indexed by player.Kind.
-	classes [player.KindCount]telemetry.Class
+	// classes, of the players with a ceiling group, and ungroupedClasses are indexed by player.Kind.
+	classes, ungroupedClasses [player.KindCount]telemetry.Class
 	// fastKbps is the download rate from which a sample counts as fast.
 	fastKbps float32
 	// queueingMsPerBit is the time that the PoP's present load adds to each bit of a download.
@@ -88,8 +88,17 @@ func (v *popView) configure(pop *topology.Pop) {
 	v.Pop = pop
 	v.roundedCapacity = cmp.Or(v.roundedCapacity, unknownCapacityKbps)
 	for kind := range player.KindCount {
-		v.classes[kind] = telemetry.Classify(kind, pop)
+		v.classes[kind] = telemetry.Classify(kind, pop, true)
+		v.ungroupedClasses[kind] = telemetry.Classify(kind, pop, false)
 	}
+}
+
+// getClass returns the class that a player of kind has on the PoP.
+func (v *popView) getClass(kind player.Kind, lacksGroup bool) telemetry.Class {
+	if lacksGroup {
+		return v.ungroupedClasses[kind]
+	}
+	return v.classes[kind]
 }
 
 func (v *popView) roundCapacity() {

@@ -55,7 +55,9 @@ type Session struct {
 	playedRung uint8
 	// minTargetRung is the lowest rung to which a PoP's target or a drain may cut the session.
 	minTargetRung uint8
-	flags         sessionFlags
+	// lacksGroup is LacksGroup of the last report.
+	lacksGroup bool
+	flags      sessionFlags
 	// isKeyAverage is true if segmentKey is the player's own throughput estimate.
 	isKeyAverage bool
 	// idlesByChoice is true for a player that fetches its segments in bursts.

@@ -7,13 +7,18 @@ import (
 	"kiwara.example/steer/internal/signing"
 )
 
-// appendGroup appends the session's ceiling group to its token. A module keeps to its own ceiling, so it has none, and gets
+// joinsGroup reports whether a new session gets a ceiling group. A module keeps to its own ceiling, so it has none, and gets
 // the packager's playlists.
-func (s *Server) appendGroup(token []byte, state *playback.State) []byte {
+func (s *Server) joinsGroup(state *playback.State) bool {
 	current := s.options.GetSettings()
-	t := current.Topology
-	if state.Kind == player.Module || !t.Regions[state.Cohort.Region()].HasSharedPlaylists || !current.IsSteered(state.Session) {
+	return state.Kind != player.Module && current.Topology.Regions[state.Cohort.Region()].HasSharedPlaylists && current.IsSteered(state.Session)
+}
+
+// appendGroup appends the session's ceiling group to its token, if it has one.
+func (s *Server) appendGroup(token []byte, state *playback.State) []byte {
+	if state.LacksGroup {
 		return token
 	}
+	t := s.options.GetSettings().Topology
 	return append(append(token, signing.FieldSeparator), group.Assign(t, state.Cohort, state.Session).Format(t)...)
 }

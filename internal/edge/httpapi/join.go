@@ -108,6 +108,7 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 	requested := state
 	join := func(now clock.Millis, edge Edge) {
 		joinedAt, state = now, requested
+		state.LacksGroup = !s.joinsGroup(&state)
 		pathways, _ = edge.Join(now, &state)
 		state.ExpiresAt = now + cmp.Or(clock.Millis(decoded.LifetimeSeconds)*clock.Second, defaultLifetime)
 		awaitsTokens = state.Path == topology.NoPop && edge.AwaitsTokens(now, state.Cohort)

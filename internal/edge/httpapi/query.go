@@ -114,7 +114,9 @@ func (s *Server) authenticate(c *catalog, request *http.Request, q *query) (_ pl
 		Region: string(q.region), ISP: string(q.isp), Device: string(q.device),
 		Address: c.proxies.FindClientAddress(request), UserAgent: request.UserAgent(),
 	})
-	return playback.NewState(deriveSession(q.session, q.record.SessionID), cohort, 0), polling.FromAnonymous, true
+	state := playback.NewState(deriveSession(q.session, q.record.SessionID), cohort, 0)
+	state.LacksGroup = true
+	return state, polling.FromAnonymous, true
 }
 
 // deriveSession returns the anonymous session that the first nonempty name identifies, or else a random one. Names

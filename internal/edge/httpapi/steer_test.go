@@ -41,7 +41,7 @@ func TestAnyEdgeContinuesASession(t *testing.T) {
 	v.fixture = first.startPeer()
 	v.poll("")
 	expectEqual(t, "report", v.getLastReport(), player.Report{
-		Session: first.getLastReport().Session, Cohort: first.getLastReport().Cohort, Path: popB, Kind: player.Standard, Issuer: first.edge.clocks.Own,
+		Session: first.getLastReport().Session, Cohort: first.getLastReport().Cohort, Path: popB, Kind: player.Standard, Issuer: first.edge.clocks.Own, LacksGroup: true,
 		Held:         player.Grant{CeilingUntil: issuedAt + hold, Kbps: 600, Clock: v.edge.clocks.Own},
 		HeldIssuedAt: issuedAt, HeldIssuedClock: v.edge.clocks.Own, ElapsedMs: v.getLastReport().ElapsedMs, Flags: player.PathUnconfirmed | player.RecentlyDirected,
 	})

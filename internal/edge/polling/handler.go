@@ -67,7 +67,7 @@ func (h *Handler) Join(now clock.Millis, state *playback.State) (pathways player
 // startReport returns the scratch report, set to that of a player on path that holds state and has measured nothing.
 func (h *Handler) startReport(state *playback.State, path topology.PopID) *player.Report {
 	h.report[0] = player.Report{
-		Session: state.GetKey(), Cohort: state.Cohort, Channel: state.Channel, MaxKbps: state.MaxKbps, Kind: state.Kind,
+		Session: state.GetKey(), Cohort: state.Cohort, Channel: state.Channel, MaxKbps: state.MaxKbps, Kind: state.Kind, LacksGroup: state.LacksGroup,
 		Path: path, Held: state.Ceiling, HeldIssuedAt: state.IssuedAt, HeldIssuedClock: state.Ceiling.Clock,
 	}
 	return &h.report[0]

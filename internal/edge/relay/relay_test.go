@@ -20,7 +20,7 @@ var edgeOnlyFields = []string{
 	"Report.Route", "Report.Issuer", "Report.SpanMs", "Report.UnchangedMs", "Report.IsPaused", "Report.HeldLimitKbps", "Report.OverheadKbps",
 	"Poll.Route", "Poll.IsOpening", "Poll.HeldLimitKbps", "Poll.EstimateDigest", "Poll.EchoedEstimate", "Measurement.IsPaused", "Push.Route", "Record.Outcome",
 	"Poll.ManifestPops", "Reply.IsUndirected", "Poll.OverheadKbps", "Reply.HasNewOverhead", "Reply.PaidOverheadKbps", "Reply.PaidOverheadUntil",
-	"Report.AwaitsPayment", "Report.GroupKbps", "GatePush.IsCutWithoutReport",
+	"Report.AwaitsPayment", "Report.GroupKbps", "Report.LacksGroup", "State.LacksGroup", "GatePush.IsCutWithoutReport",
 }
 
 // fillValue sets every exported field, so a field that the format lacks fails a round trip.

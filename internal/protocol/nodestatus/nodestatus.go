@@ -31,6 +31,8 @@ type Session struct {
 	IsStalled, IsSteered, IsUnmeasured, IsPassive bool
 	// LacksModule means that the player does not enforce its ceiling.
 	LacksModule bool
+	// LacksGroup means that shared playlists do not limit the player.
+	LacksGroup bool
 	// HasState means that a stall would be known. IsWaiting means that playback is overdue to start.
 	HasState, IsWaiting bool
 }

@@ -22,6 +22,7 @@ const (
 	coversManifestBit = 0x80
 	forbidsRaiseBit   = 0x40
 	isUnpaidBit       = 0x20
+	hasGroupBit       = 0x10
 )
 
 func appendTimes(buffer []byte, instants ...clock.Millis) []byte {
@@ -58,6 +59,9 @@ func (s *State) appendBinary(buffer []byte) []byte {
 	if s.Ceiling.IsUnpaid {
 		kindAndFlags |= isUnpaidBit
 	}
+	if !s.LacksGroup {
+		kindAndFlags |= hasGroupBit
+	}
 	return append(buffer, kindAndFlags, s.Tab)
 }
 
@@ -79,16 +83,18 @@ func decodeState(data []byte) State {
 		PreviousPath: topology.PopID(readShort(46)),
 		PricedPath:   topology.PopID(readShort(48)),
 		Kind:         player.Standard,
+		LacksGroup:   true,
 	}
 	if len(data) == stateSize {
 		state.Ceiling.ReducedUntil = readTime(50)
 		state.Ceiling.IdleUntil = readTime(56)
 		state.Channel = topology.ChannelID(readShort(62))
 		state.MaxKbps = readShort(64)
-		state.Kind = player.Kind(data[66] &^ (coversManifestBit | forbidsRaiseBit | isUnpaidBit))
+		state.Kind = player.Kind(data[66] &^ (coversManifestBit | forbidsRaiseBit | isUnpaidBit | hasGroupBit))
 		state.Ceiling.CoversManifest = data[66]&coversManifestBit != 0
 		state.Ceiling.ForbidsRaise = data[66]&forbidsRaiseBit != 0
 		state.Ceiling.IsUnpaid = data[66]&isUnpaidBit != 0
+		state.LacksGroup = data[66]&hasGroupBit == 0
 		state.Tab = data[67]
 	}
 	return state

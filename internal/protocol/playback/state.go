@@ -33,6 +33,8 @@ type State struct {
 	Kind    player.Kind
 	// Tab numbers the players that share one playback token. The first is 0.
 	Tab uint8
+	// LacksGroup means that the playback token names no ceiling group, so that no shared playlist limits the session under any later settings.
+	LacksGroup bool
 }
 
 // NewState returns the state of a session that has no directive yet.

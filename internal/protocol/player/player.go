@@ -118,6 +118,8 @@ type Report struct {
 	IsPaused bool
 	// AwaitsPayment means that the gate of Path holds the player until it has a grant at that price. Only an edge sets it.
 	AwaitsPayment bool
+	// LacksGroup is that of playback.State.
+	LacksGroup bool
 }
 
 // MeasuredAt returns a lower bound of the measurement's time on the clock of the edge that issued the echoed

@@ -22,12 +22,12 @@ const (
 	ClassCount
 )
 
-// Classify returns the class of a player of kind on pop.
-func Classify(kind player.Kind, pop *topology.Pop) Class {
+// Classify returns the class of a player of kind on pop. hasGroup means that its token names a ceiling group.
+func Classify(kind player.Kind, pop *topology.Pop, hasGroup bool) Class {
 	switch {
 	case kind == player.Module:
 		return ClassModule
-	case pop.HasSharedPlaylists:
+	case pop.HasSharedPlaylists && hasGroup:
 		return ClassGated
 	case pop.Gate == "" || kind == player.Passive && pop.Gate != config.GateSelfRun:
 		return ClassFixed

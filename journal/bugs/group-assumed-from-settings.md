@@ -1,0 +1,14 @@
+# The edges counted viewers at the rung of a group that their tokens lacked
+
+**Found by** a model-run test of the clients.
+
+**Symptom.** 30 players joined in shadow mode. After `steer mode active` and a limit of 400 kbit/s they played 1,600, and the status showed 400. The planner and the budget got the same figure.
+
+**Cause.** The CDN reads the group from the token, which is fixed at the join. The edge derived it from the present settings instead. The two also differed after a change of a canary's share or of `shared_playlists`,
+for a module's session that was cast, and for anonymous sessions. In the other direction, a member counted as unlimited once it was unsteered.
+
+**Fix.** A bit of the signed state says whether the token has a group. The reported bitrate, the budget, the planner's classes and the preview of a limit follow that bit.
+
+**Tests.** `TestReportsHaveAGroupOnlyIfTheTokenNamesOne` and `TestViewerCountsAtItsGroupsRungOnlyIfItsTokenHasAGroup`.
+
+**Cost.** Older edges refuse a member's new token, and new edges count an older token at the top of its manifest. The bit marks members, so deployments without shared playlists keep their tokens.
