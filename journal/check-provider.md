@@ -13,7 +13,7 @@ playlists from the packager, plays as well as a correct one. A model that set up
 |---|---|---|
 | Rewrite | The manifest has no placeholder left. | A player with `@TOKEN@` in its steering URL plays, but is never steered. |
 | Signature | A URL whose expiry is a second later is refused. | Every scheme signs the expiry, so one test covers all four. |
-| Playlists | The header `Steer-Playlist-Source` names an edge. | The standby and the packager serve valid playlists too. |
+| Playlists | The header `Steer-Playlist-Source` of each variant names an edge. | The standby and the packager serve valid playlists too. |
 | Log | The PoP's newest line reaches the time of the check's requests. | The status needed only one time per PoP, and no search for a line. |
 | Meter | The counter rises by at least the bodies, which are requested uncompressed. | A counter that is recent but counts too little lets the bill pass the cap. |
 

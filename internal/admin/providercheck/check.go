@@ -17,6 +17,7 @@ import (
 
 	"kiwara.example/steer/internal/admin/status"
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi"
 )
 
@@ -41,7 +42,7 @@ type Verdict string
 const (
 	Passed Verdict = "ok"
 	Failed Verdict = "wrong"
-	// Skipped means that the provider does not use the part, or that another failure prevents its check.
+	// Skipped means that the provider does not use the part, or that another failure or the session prevents its check.
 	Skipped Verdict = "not checked"
 )
 
@@ -73,9 +74,11 @@ type Options struct {
 // popCheck is the check of one PoP.
 type popCheck struct {
 	*Options
-	provider     *config.Provider
-	pop          *config.Pop
-	session      httpapi.SessionResponse
+	provider *config.Provider
+	pop      *config.Pop
+	session  httpapi.SessionResponse
+	// isUnpaid means that the floor of session does not pay for pop.
+	isUnpaid     bool
 	resultByPart map[Part]Result
 	// lastRequestAt is the start of the last request that succeeded, and byteCount the sum of the bodies as they were sent.
 	lastRequestAt time.Time
@@ -125,7 +128,7 @@ func Run(ctx context.Context, options Options) (results []Result, err error) {
 	for _, c := range checks {
 		for _, part := range parts {
 			if _, found := c.resultByPart[part]; !found {
-				c.record(part, Skipped, "another part failed first")
+				c.record(part, Skipped, "it depends on a part that has not passed")
 			}
 			results = append(results, c.resultByPart[part])
 		}
@@ -154,6 +157,10 @@ func (c *popCheck) createSession(ctx context.Context) error {
 	if !strings.HasPrefix(c.session.Cohort, c.pop.Region+"/") {
 		return fmt.Errorf("%s does not serve the region %s of PoP %s; select another edge, or one PoP", c.EdgeURL, c.pop.Region, c.pop.Name)
 	}
+	t := topology.New(c.Deployment)
+	admittedPop, isKnown := t.FindPop(c.session.Pathway)
+	checkedPop, _ := t.FindPop(c.pop.Name)
+	c.isUnpaid = isKnown && !t.IsFloorPaid(admittedPop, checkedPop)
 	return nil
 }
 

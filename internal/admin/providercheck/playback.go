@@ -1,6 +1,7 @@
 package providercheck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,11 @@ import (
 	"kiwara.example/steer/internal/gate/hls"
 	"kiwara.example/steer/internal/gate/manifest"
 	"kiwara.example/steer/internal/playlists"
+	"kiwara.example/steer/internal/protocol/experience"
 )
+
+// refusalHeader marks a response of the gate itself.
+const refusalHeader = "Steer-Refusal"
 
 // file is a response of the PoP.
 type file struct {
@@ -47,11 +52,15 @@ func (c *popCheck) fetchFile(ctx context.Context, fileURL string) (*file, error)
 	return &file{response.Request.URL, response.StatusCode, response.Header, string(body)}, err
 }
 
-// requireFile returns nil after it has recorded a failure, of the signature for a refusal and otherwise of part.
+// requireFile returns nil after it has recorded why the file is missing: for the signature if the CDN forbids it, and otherwise for part.
 func (c *popCheck) requireFile(ctx context.Context, part Part, description, fileURL string) *file {
 	switch result, err := c.fetchFile(ctx, fileURL); {
 	case err != nil:
 		c.record(part, Failed, "%s: %v", description, err)
+	case result.header.Get(refusalHeader) != "":
+		c.recordRefusal(part, description, result)
+	case result.statusCode >= http.StatusInternalServerError:
+		c.record(part, Failed, "%s gets status %d; the PoP gets no answer from its origin or its gate", description, result.statusCode)
 	case result.statusCode == http.StatusForbidden || result.statusCode == http.StatusUnauthorized:
 		c.record(Signature, Failed, "%s gets status %d with a valid token; compare the CDN's keys, signing.directory and its clock", description, result.statusCode)
 	case result.statusCode != http.StatusOK:
@@ -60,6 +69,19 @@ func (c *popCheck) requireFile(ctx context.Context, part Part, description, file
 		return result
 	}
 	return nil
+}
+
+// recordRefusal records a response of the gate itself.
+func (c *popCheck) recordRefusal(part Part, description string, refusal *file) {
+	switch {
+	case refusal.statusCode != http.StatusGatewayTimeout:
+		c.record(part, Failed, "the gate refuses %s with status %d: %.200q", description, refusal.statusCode, strings.TrimSpace(refusal.text))
+	case c.isUnpaid:
+		c.record(part, Skipped, "the session was admitted on the cheaper PoP %s, and an edge pays for this one only with fresh telemetry; "+
+			"repeat the check during steer pin '%s' %s", c.session.Pathway, c.session.Cohort, c.pop.Name)
+	default:
+		c.record(part, Failed, "the gate gets no admission for %s; check its edges and pop-agents, and the PoP's headroom in steer status", description)
+	}
 }
 
 func (c *popCheck) buildManifestURL(token string) string {
@@ -82,7 +104,9 @@ func (c *popCheck) checkPlayback(ctx context.Context) {
 	case hls.IsPlaylist(top.text):
 		c.checkHLS(ctx, top)
 	case strings.Contains(top.text, "<MPD"):
-		c.checkSource(top, "the MPD (no segment was requested)")
+		if c.requireCeiling(top) {
+			c.recordPlaylists("the MPD (no segment was requested)")
+		}
 	default:
 		c.record(Rewrite, Failed, "the manifest is neither an HLS playlist nor an MPD; it starts with %.40q", top.text)
 	}
@@ -110,36 +134,52 @@ func (c *popCheck) checkSignature(ctx context.Context) {
 	}
 }
 
+// checkHLS requests every variant's playlist, because each can lack the ceiling, and one segment.
 func (c *popCheck) checkHLS(ctx context.Context, multivariant *file) {
+	var firstSegmentURL string
 	// A variant's URI is a line of its own.
-	lines := hls.SplitLines(strings.ReplaceAll(multivariant.text, "{$token}", c.session.Token))
-	var media *file
-	for _, line := range lines {
+	for _, line := range hls.SplitLines(strings.ReplaceAll(multivariant.text, "{$token}", c.session.Token)) {
 		if variantURL, isOwn := c.resolveURI(multivariant, line); isOwn && !strings.HasPrefix(line, "#") {
-			if media = c.requireFile(ctx, Playlists, "a media playlist", variantURL); media == nil {
+			segmentURL := c.requireVariant(ctx, variantURL)
+			if segmentURL == "" {
 				return
 			}
-			break
+			firstSegmentURL = cmp.Or(firstSegmentURL, segmentURL)
 		}
 	}
-	if media == nil {
+	if firstSegmentURL == "" {
 		c.record(Playlists, Failed, "the manifest lists no variant below %s with the session's token; publish it with steer manifest", c.pop.BaseURL)
-		return
+	} else if c.requireFile(ctx, Playlists, "the newest segment", firstSegmentURL) != nil {
+		c.recordPlaylists("each variant's playlist, and the first one's newest segment")
+	}
+}
+
+// requireVariant returns the URL of a variant's newest segment, or "" after it has recorded a failure.
+func (c *popCheck) requireVariant(ctx context.Context, variantURL string) string {
+	description := "the media playlist " + c.removeToken(variantURL)
+	media := c.requireFile(ctx, Playlists, description, variantURL)
+	if media == nil || !c.requireCeiling(media) {
+		return ""
 	}
 	playlist, err := hls.ParseMediaPlaylist(media.url.Path, media.text)
 	if err != nil {
-		c.record(Playlists, Failed, "a media playlist: %v", err)
-		return
+		c.record(Playlists, Failed, "%s: %v", description, err)
+		return ""
 	}
 	for _, segment := range slices.Backward(playlist.Segments) {
 		if segmentURL, isOwn := c.resolveURI(media, segment.URI); isOwn && segment.URI != "" && !segment.IsGap() {
-			if c.requireFile(ctx, Playlists, "the newest segment", segmentURL) != nil {
-				c.checkSource(media, "a media playlist and its newest segment")
-			}
-			return
+			return segmentURL
 		}
 	}
-	c.record(Playlists, Failed, "a media playlist lists no segment below %s with the session's token; its URIs must be relative", c.pop.BaseURL)
+	c.record(Playlists, Failed, "%s lists no segment below %s with the session's token; its URIs must be relative", description, c.pop.BaseURL)
+	return ""
+}
+
+// removeToken returns the path of fileURL from the media root.
+func (c *popCheck) removeToken(fileURL string) string {
+	_, path, _ := strings.Cut(fileURL, "/s/"+c.session.Token+"/")
+	path, _, _ = strings.Cut(path, "?")
+	return path
 }
 
 // resolveURI returns the URL of uri, which base names, and whether that is this PoP's and has the session's token.
@@ -151,16 +191,30 @@ func (c *popCheck) resolveURI(base *file, uri string) (resolvedURL string, isOwn
 	return resolved.String(), resolved.Host == base.url.Host && strings.Contains(resolved.Path, "/s/"+c.session.Token+"/")
 }
 
-// checkSource records whether playlist came from an edge, if the provider has shared playlists.
-func (c *popCheck) checkSource(playlist *file, description string) {
-	switch source := playlist.header.Get(playlists.SourceHeader); {
+// isUnsteered reports whether steering.mode has left the session without a group.
+func (c *popCheck) isUnsteered() bool { return c.session.Arm == experience.NameArm(false) }
+
+// requireCeiling returns false after it has recorded that playlist should have come from an edge.
+func (c *popCheck) requireCeiling(playlist *file) bool {
+	switch source, path := playlist.header.Get(playlists.SourceHeader), c.removeToken(playlist.url.String()); {
+	case !c.provider.SharedPlaylists || c.isUnsteered() || source == playlists.SourceEdge:
+		return true
+	case source == playlists.SourceStandby:
+		c.record(Playlists, Failed, "%s comes from the standby; check the CDN's edge URLs and its provider token", path)
+	default:
+		c.record(Playlists, Failed, "%s comes from the packager, under no ceiling; check the CDN's rules for groups, and steer status for playlists_unshared", path)
+	}
+	return false
+}
+
+// recordPlaylists records the verdict once the files of description have passed.
+func (c *popCheck) recordPlaylists(description string) {
+	switch {
 	case !c.provider.SharedPlaylists:
 		c.record(Playlists, Passed, "the CDN serves %s", description)
-	case source == playlists.SourceEdge:
-		c.record(Playlists, Passed, "the CDN serves %s, under the group's ceiling", description)
-	case source == playlists.SourceStandby:
-		c.record(Playlists, Failed, "the playlist comes from the standby; check the CDN's edge URLs and its provider token")
+	case c.isUnsteered():
+		c.record(Playlists, Skipped, "the CDN serves %s, but steering.mode gave the session no ceiling group", description)
 	default:
-		c.record(Playlists, Failed, "the playlist comes from the packager, under no ceiling; check the CDN's rules for groups, steering.mode, and steer status for playlists_unshared")
+		c.record(Playlists, Passed, "the CDN serves %s, under the group's ceiling", description)
 	}
 }
