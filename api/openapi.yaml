@@ -474,6 +474,7 @@ components:
         base_url: {type: string}
         ceiling_kbps: {type: integer, description: As X-CEILING-KBPS.}
         pathways: {type: array, items: {type: string}, description: The first PATHWAY-PRIORITY. The manifest of a passive player may list no other PoP.}
+        allows_fallback: {type: boolean, description: "Whether pathway is a standard PoP without a gate, where viewers can share a URL while no edge answers."}
         manifest_kbps: {type: integer, description: The highest BANDWIDTH that the manifest may list.}
         media_expires_at_ms: {type: integer, description: The latest expiry of the signed URLs at a provider without a gate.}
         arm: {type: string, enum: [steered, unsteered], description: "The session's side of a canary, until the mode or share changes."}

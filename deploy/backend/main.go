@@ -1,7 +1,8 @@
 // Command backend is an example of a service's backend. GET /play redirects a viewer to the manifest of a new session. It
 // authenticates nobody, so add your own entitlement check.
 //
-// While no edge answers, viewers share the URL of a session that was created earlier. That works only on CDNs without a gate.
+// While no edge answers, viewers share the URL of a session that was created earlier. They go to the standard PoP without a gate
+// that last admitted a session.
 package main
 
 import (
@@ -15,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -47,11 +49,14 @@ type options struct {
 	FallbackInterval time.Duration `default:"100ms" help:"The least time between two viewers who start without an edge. Take them out of the PoPs' headroom."`
 }
 
-// session has the members of the session API's reply that a URL needs.
+// session has the members of the session API's reply that the backend needs.
 type session struct {
-	Token        string `json:"token"`
-	BaseURL      string `json:"base_url"`
-	ManifestKbps int    `json:"manifest_kbps"`
+	Token          string   `json:"token"`
+	BaseURL        string   `json:"base_url"`
+	ManifestKbps   int      `json:"manifest_kbps"`
+	Pathway        string   `json:"pathway"`
+	Pathways       []string `json:"pathways"`
+	AllowsFallback bool     `json:"allows_fallback"`
 }
 
 func (s *session) buildURL(manifestPath string) string {
@@ -59,11 +64,38 @@ func (s *session) buildURL(manifestPath string) string {
 	return fmt.Sprintf("%s/s/%s/%s?token=%[2]s", strings.TrimSuffix(s.BaseURL, "/"), s.Token, manifestPath)
 }
 
+// getPlainPath returns the path of the manifest that lists one PoP and no steering server.
+func getPlainPath(manifestPath string) string {
+	directory, name := path.Split(manifestPath)
+	return directory + "plain-" + name
+}
+
 type backend struct {
 	options
-	client          *http.Client
-	fallback        atomic.Pointer[session]
-	fallbackPermits <-chan time.Time
+	client *http.Client
+	// The fallback has the token of fallback, which is valid at every PoP, and the PoP of lastAdmitted.
+	fallback, lastAdmitted atomic.Pointer[session]
+	fallbackPermits        <-chan time.Time
+}
+
+// recordAdmission makes the fallback's PoP follow the edges' decisions, such as a drain.
+func (b *backend) recordAdmission(admitted *session) {
+	if admitted.AllowsFallback {
+		b.lastAdmitted.Store(admitted)
+	} else if last := b.lastAdmitted.Load(); last != nil && !slices.Contains(admitted.Pathways, last.Pathway) {
+		b.lastAdmitted.CompareAndSwap(last, nil)
+	}
+}
+
+// buildFallbackURL returns "" if there is no fallback. A steering server would take all of its viewers for one.
+func (b *backend) buildFallbackURL() string {
+	fallback, last := b.fallback.Load(), b.lastAdmitted.Load()
+	if fallback == nil || last == nil {
+		return ""
+	}
+	moved := *fallback
+	moved.BaseURL = last.BaseURL
+	return moved.buildURL(getPlainPath(b.Manifest))
 }
 
 // createSession asks the edges in a random order, until one admits the session or refuses it.
@@ -91,7 +123,10 @@ func (b *backend) postSession(ctx context.Context, url string, body []byte) (res
 	switch {
 	case response.StatusCode == http.StatusCreated:
 		result = &session{}
-		return result, json.NewDecoder(response.Body).Decode(result)
+		if err = json.NewDecoder(response.Body).Decode(result); err == nil {
+			b.recordAdmission(result)
+		}
+		return result, err
 	case response.StatusCode == http.StatusTooManyRequests:
 		return nil, errNoRoom
 	case response.StatusCode >= http.StatusInternalServerError:
@@ -119,16 +154,22 @@ func (b *backend) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Access-Control-Allow-Origin", "*")
 	address, _, _ := net.SplitHostPort(request.RemoteAddr)
 	fields := map[string]string{"client_address": address, "user_agent": request.UserAgent(), "player": request.FormValue("player")}
+	manifestPath := b.Manifest
+	if strings.EqualFold(fields["player"], "passive") {
+		// Without content steering, a player would take the first pathway of the manifest, whichever PoP has admitted it.
+		manifestPath = getPlainPath(manifestPath)
+	}
 	id, timeout := rand.Uint64(), time.After(joinTimeout)
 	for {
 		created, err := b.createSession(request.Context(), id, fields)
 		// An edge's refusal stands, so only the lack of an answer permits the fallback.
 		var permits <-chan time.Time
+		fallbackURL := b.buildFallbackURL()
 		switch {
 		case err == nil:
-			http.Redirect(writer, request, created.buildURL(b.Manifest), http.StatusFound)
+			http.Redirect(writer, request, created.buildURL(manifestPath), http.StatusFound)
 			return
-		case errors.Is(err, errNoEdge) && b.fallback.Load() != nil:
+		case errors.Is(err, errNoEdge) && fallbackURL != "":
 			permits = b.fallbackPermits
 		case !errors.Is(err, errNoEdge) && !errors.Is(err, errNoRoom):
 			http.Error(writer, err.Error(), http.StatusBadGateway)
@@ -136,9 +177,7 @@ func (b *backend) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 		select {
 		case <-permits:
-			// The plain manifest has no steering server, which would take all of these viewers for one.
-			directory, name := path.Split(b.Manifest)
-			http.Redirect(writer, request, b.fallback.Load().buildURL(directory+"plain-"+name), http.StatusFound)
+			http.Redirect(writer, request, fallbackURL, http.StatusFound)
 			return
 		case <-timeout:
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)

@@ -60,6 +60,8 @@ type SessionResponse struct {
 	CeilingKbps uint32       `json:"ceiling_kbps"`
 	// Pathways is the first PATHWAY-PRIORITY. The manifest of a passive player may list no other PoP.
 	Pathways []string `json:"pathways"`
+	// AllowsFallback means that Pathway is a standard PoP without a gate, so viewers can share a URL there while no edge answers.
+	AllowsFallback bool `json:"allows_fallback"`
 	// ManifestKbps is the highest BANDWIDTH that the session's manifest may list.
 	ManifestKbps uint32 `json:"manifest_kbps"`
 	// MediaExpiresAtMs is the latest expiry of the session's signed URLs at a provider without a gate.
@@ -143,8 +145,9 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 		Session: sessionName, Token: string(token), ExpiresAtMs: state.ExpiresAt,
 		Cohort: c.topology.FormatCohort(state.Cohort), Pathway: pop.Name, BaseURL: pop.BaseURL,
 		CeilingKbps: channel.limitsKbps[channel.Ladder.FindRung(state.Ceiling.Kbps)], Pathways: names,
-		ManifestKbps: channel.limitsKbps[channel.Ladder.FindRung(uint32(cmp.Or(state.MaxKbps, math.MaxUint16)))],
-		Arm:          experience.NameArm(s.options.GetSettings().IsSteered(state.GetKey())),
+		ManifestKbps:   channel.limitsKbps[channel.Ladder.FindRung(uint32(cmp.Or(state.MaxKbps, math.MaxUint16)))],
+		AllowsFallback: !c.topology.Pops[state.Path].Premium && c.topology.Pops[state.Path].Gate == "",
+		Arm:            experience.NameArm(s.options.GetSettings().IsSteered(state.GetKey())),
 	}
 	response.MediaExpiresAtMs = cmp.Or(coverage.ExpiresAt, state.IssuedAt+clock.FromDuration(c.topology.Deployment.Budget.GetMediaURLLifetime()))
 	writeJSON(writer, http.StatusCreated, response)

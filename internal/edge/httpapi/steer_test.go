@@ -169,7 +169,7 @@ func TestSessionAPI(t *testing.T) {
 	expectEqual(t, "session", fmt.Sprint(session), fmt.Sprint(SessionResponse{
 		Session: "00000000000000ab", Token: "00000000000000ab" + session.Token[16:], ExpiresAtMs: *f.now + clock.Minute,
 		Cohort: "north/fibernet/tv", Pathway: "cdn-a", BaseURL: "https://a.example/", CeilingKbps: 1050,
-		Pathways: []string{"cdn-a", "cdn-b"}, Arm: "steered", ManifestKbps: 1875, MediaExpiresAtMs: *f.now + 24*clock.Hour,
+		Pathways: []string{"cdn-a", "cdn-b"}, AllowsFallback: true, Arm: "steered", ManifestKbps: 1875, MediaExpiresAtMs: *f.now + 24*clock.Hour,
 	}))
 
 	for body, expected := range map[string]int{
@@ -191,4 +191,12 @@ func TestPollWithoutHLSPathwayMayBeDASH(t *testing.T) {
 		v.server.parsePoll(request, []byte(request.URL.RawQuery), &poll)
 		expectEqual(t, "MayBeDASH with "+parameter, poll.MayBeDASH, expected)
 	}
+}
+
+func TestSessionOnAPremiumPopAllowsNoFallback(t *testing.T) {
+	f := newFixture(t)
+	f.edge.moveTo, _ = f.edge.topology.FindPop("cdn-premium")
+	session := decodeResponse[SessionResponse](t, f.sendAs(pki.Backend, http.MethodPost, SessionsPath, ""), http.StatusCreated)
+	expectEqual(t, "pathway", session.Pathway, "cdn-premium")
+	expectEqual(t, "allows_fallback", session.AllowsFallback, false)
 }
