@@ -37,7 +37,7 @@ func TestViewerCountsAtItsGroupsRungOnlyIfItsTokenHasAGroup(t *testing.T) {
 				expectedKbps, expectedFixedCount = ladder[1], 1
 			}
 			sessions, _ := e.SampleSessions(f.now)
-			if len(sessions) != 1 || uint32(sessions[0].BitrateKbps) != expectedKbps || (e.report.GroupKbps == 0) != lacksGroup {
+			if len(sessions) != 1 || uint32(sessions[0].BitrateKbps) != expectedKbps || sessions[0].LacksGroup != lacksGroup || (e.report.GroupKbps == 0) != lacksGroup {
 				t.Errorf("mode %s, LacksGroup %v: the sessions are %+v with GroupKbps %d, expected one at %d kbit/s", mode, lacksGroup, sessions, e.report.GroupKbps, expectedKbps)
 			}
 			if audience := e.dispatcher.BuildObservation(f.now, v.state.Path).GetAudience(); audience.GetFixedCount() != expectedFixedCount {

@@ -28,10 +28,10 @@ const (
 type viewerState struct {
 	path topology.PopID
 	// directedPath is the target of the last join or move.
-	directedPath                                 topology.PopID
-	bitrateKbps                                  uint16
-	isStalled, isSteered, isPassive, lacksModule bool
-	progress                                     progress
+	directedPath                                             topology.PopID
+	bitrateKbps                                              uint16
+	isStalled, isSteered, isPassive, lacksModule, lacksGroup bool
+	progress                                                 progress
 }
 
 // isWatching reports whether s counts as a viewer. The edge may learn of a passive player only when a gate renews its grant.
@@ -48,7 +48,7 @@ func (p *viewerState) update(report *player.Report, isSteered bool) {
 	}
 	p.isSteered = isSteered
 	p.isPassive = report.Kind == player.Passive
-	p.lacksModule = report.Kind != player.Module
+	p.lacksModule, p.lacksGroup = report.Kind != player.Module, report.LacksGroup
 	if report.Flags&measurementFlags != 0 {
 		p.isStalled = report.Flags&player.Stalled != 0
 	}
@@ -81,6 +81,7 @@ func (c *sessionStatistics) describe(s *session, viewer *nodestatus.Session) {
 	viewer.IsSteered = p.isSteered
 	viewer.IsPassive = p.isPassive
 	viewer.LacksModule = p.lacksModule
+	viewer.LacksGroup = p.lacksGroup
 	viewer.IsUnmeasured = s.unmeasuredCount > c.maxUnmeasuredCounts[s.channel]
 	viewer.Channel = s.channel
 	viewer.ID = s.id
