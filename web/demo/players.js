@@ -29,6 +29,7 @@ import {buildHlsJsOptions, configureDashJs, configureShaka, configureVideoJs} fr
 
 const LATENCY_SECONDS = 10;
 const BUFFER_SECONDS = 8;
+const INITIAL_BUFFER_SECONDS = 2;
 const LOW_LATENCY_SECONDS = 3;
 const RETRY_INTERVAL_MS = 1000;
 
@@ -94,6 +95,10 @@ async function startDashJs(video, playback, settings, steer) {
       utcSynchronization: {enabled: false},
     },
   });
+  if (!playback.low_latency) {
+    // dash.js would otherwise start on what is left of its first segment, which can be a few milliseconds.
+    player.updateSettings({streaming: {buffer: {initialBufferLevel: INITIAL_BUFFER_SECONDS}}});
+  }
   player.updateSettings({streaming: {cmsd: {enabled: !steer, abr: {applyMb: true}}}});
   player.updateSettings(settings.configuration ?? {});
   settings.onCreate?.(player);
@@ -206,7 +211,7 @@ export async function startPlayer(video, settings) {
   await loadScript(script);
   const playback = await requestPlayback(settings);
   const steer = settings.withoutModule ? undefined : await import(`${playback.edge_url}/v1/player.js`);
-  // dash.js leaves this false.
-  video.autoplay = true;
+  // dash.js starts playback itself, once it has its initial buffer, and leaves this false.
+  video.autoplay = settings.kind !== 'dash.js';
   return {playback, destroy: await start(video, playback, settings, steer)};
 }
