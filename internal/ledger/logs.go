@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/linesample"
@@ -21,6 +19,8 @@ const (
 	logEpoch = math.MaxUint64
 	// logReadingInterval evens out the batches of a PoP's servers.
 	logReadingInterval = 20 * clock.Second
+	// samplePartCount limits the readings that divide a window's sample, so that each increment has an error of about 4%.
+	samplePartCount = 16
 )
 
 // recordLogs raises the logged bytes of each window and PoP to those of logs. Without a log_delay any line may be missing, so they raise
@@ -38,19 +38,13 @@ func (m *meter) recordLogs(now clock.Millis, logs *linesample.Set) {
 			added := m.sumLogsUntil(key, spending.Forever)
 			added.LoggedBytes, added.LoggedMicros = added.LoggedBytes-counted.GetLoggedBytes(), added.LoggedMicros-counted.GetLoggedMicros()
 			added.LoggedRequests = max(0, added.LoggedRequests-counted.GetLoggedRequests())
-			if m.findLogDelay(key.Pop) != 0 {
-				m.pops[key.Pop].loggedBytes += added.LoggedBytes
-				m.pops[key.Pop].loggedRequests += added.LoggedRequests
-			}
 			m.addPopSpend(key.Window, added)
 			m.fillGaps(key)
 		}
 	}
 	for id := range topology.PopID(len(m.pops)) {
 		if delay := m.findLogDelay(id); delay != 0 {
-			m.readLog(id, now-delay, logs)
-		} else {
-			m.pops[id].logReadings = nil
+			m.readLog(id, now-delay)
 		}
 	}
 	for _, spend := range m.windows {
@@ -69,38 +63,57 @@ func (m *meter) findLogDelay(id topology.PopID) clock.Millis {
 	return clock.FromDuration(t.Deployment.Providers[t.Pops[id].Provider].LogDelay)
 }
 
-// readLog takes readings of id from its lines. Each is dated by the newest line, and is queued once completeUntil has passed that.
-func (m *meter) readLog(id topology.PopID, completeUntil clock.Millis, logs *linesample.Set) {
-	pop := &m.pops[id]
-	readings := slices.Concat(pop.readings, pop.queue, pop.logReadings)
-	if len(readings) == 0 || readings[len(readings)-1].MeterEpoch != logEpoch {
-		m.recordReading(&message.MeterReading{Pop: uint32(id), MeteredAtMs: int64(completeUntil), MeterEpoch: logEpoch})
-		// The log's counter starts there, with the lines that have arrived early.
-		pop.loggedBytes, pop.loggedRequests = 0, 0
-		for window := m.model.Topology.Windows.WindowAt(completeUntil); window <= m.model.Topology.Windows.WindowAt(m.checkpoint)+1; window++ {
-			key := linesample.Key{Window: window, Pop: id}
-			all, earlier := m.sumLogsUntil(key, spending.Forever), m.sumLogsUntil(key, completeUntil)
-			pop.loggedBytes, pop.loggedRequests = pop.loggedBytes+all.LoggedBytes-earlier.LoggedBytes, pop.loggedRequests+all.LoggedRequests-earlier.LoggedRequests
+// readLog queues a reading of id with its lines up to completeUntil, or up to its newest line if that is earlier.
+func (m *meter) readLog(id topology.PopID, completeUntil clock.Millis) {
+	pop, windows := &m.pops[id], m.model.Topology.Windows
+	last, risenAt := pop.getLastReading(), pop.getRisenAt()
+	for _, queued := range pop.queue {
+		if last == nil || queued.CumulativeBytes != last.CumulativeBytes || changesSource(last, queued) {
+			risenAt = clock.Millis(queued.MeteredAtMs)
 		}
-		return
+		last = queued
 	}
-	next := proto.CloneOf(readings[len(readings)-1])
-	var newestAt clock.Millis
-	if pop.loggedBytes > next.CumulativeBytes {
-		newestAt = logs.FindNewestTime(id, m.model.Topology.Windows)
+	next := &message.MeterReading{Pop: uint32(id), MeteredAtMs: int64(completeUntil), MeterEpoch: logEpoch}
+	if last.GetMeterEpoch() == logEpoch {
+		next.CumulativeBytes, next.CumulativeRequests = last.CumulativeBytes, last.CumulativeRequests
+		// Without a later line the counter stands still, also while a sender works off a backlog.
+		if readAt, newestAt := clock.Millis(last.MeteredAtMs), m.logs.FindNewestTime(id, windows); newestAt > readAt {
+			if newestAt > completeUntil && completeUntil < readAt+m.findLogReadingInterval(id, readAt) {
+				return
+			}
+			until := min(newestAt, completeUntil)
+			next.MeteredAtMs = int64(until)
+			for window := max(m.firstOpenLogWindow, windows.WindowAt(risenAt)); window <= windows.WindowAt(until); window++ {
+				key := linesample.Key{Window: window, Pop: id}
+				earlier, later := m.sumLogsUntil(key, risenAt), m.sumLogsUntil(key, until)
+				next.CumulativeBytes += m.addSamplingError(key, later.LoggedBytes-earlier.LoggedBytes)
+				next.CumulativeRequests += later.LoggedRequests - earlier.LoggedRequests
+			}
+		}
 	}
-	switch readAt := clock.Millis(next.MeteredAtMs); {
-	case newestAt > readAt && (newestAt >= readAt+logReadingInterval || newestAt <= completeUntil):
-		next.MeteredAtMs, next.CumulativeBytes, next.CumulativeRequests = int64(newestAt), pop.loggedBytes, pop.loggedRequests
-		pop.logReadings = append(pop.logReadings, next)
-	case newestAt <= readAt && readAt < completeUntil:
-		// The counter also stands still while a sender works off a backlog.
-		next.MeteredAtMs = int64(completeUntil)
-		pop.logReadings = append(pop.logReadings, next)
+	if next.MeteredAtMs > last.GetMeteredAtMs() {
+		m.recordReading(next)
 	}
-	for ; len(pop.logReadings) > 0 && clock.Millis(pop.logReadings[0].MeteredAtMs) <= completeUntil; pop.logReadings = pop.logReadings[1:] {
-		m.recordReading(pop.logReadings[0])
+}
+
+// addSamplingError raises byteCount, which is a part of the lines of key, by two standard deviations. A deficit would count as departures,
+// whose seats would be sold again.
+func (m *meter) addSamplingError(key linesample.Key, byteCount int64) int64 {
+	if byteCount == 0 {
+		return 0
 	}
+	unsampledShare := max(0, 1-linesample.ExactCount/float64(m.logs.CountLines(key)))
+	return byteCount + int64(2*math.Sqrt(unsampledShare*float64(byteCount)*float64(m.loggedBytes[key]-byteCount)/linesample.ExactCount))
+}
+
+// findLogReadingInterval returns the time from a log reading of id at readAt to the next.
+func (m *meter) findLogReadingInterval(id topology.PopID, readAt clock.Millis) clock.Millis {
+	windows := m.model.Topology.Windows
+	key := linesample.Key{Window: windows.WindowAt(readAt), Pop: id}
+	if m.loggedBytes[key] == 0 || m.logs.CountLines(key) <= linesample.ExactCount {
+		return logReadingInterval
+	}
+	return max(logReadingInterval, (min(m.checkpoint, windows.StartOf(key.Window+1))-windows.StartOf(key.Window))/samplePartCount)
 }
 
 // sumLogsUntil returns the logged fields for the lines of key up to instant, at the prices and fees of their times.

@@ -121,7 +121,7 @@ func (m *meter) applyReset(id topology.PopID, from clock.Millis, previous, next 
 func (m *meter) extendStall(id topology.PopID, instant clock.Millis) {
 	pop := &m.pops[id]
 	pop.stalledSince = pop.getRisenAt()
-	m.recordAgreement(id, instant, pop.usage.usedKbps == 0)
+	m.recordAgreement(id, instant, pop.usage.usedKbps == 0 || pop.charges.sumFields(instant-2*ratePeriod, instant).used == 0)
 	// A late reading may be from an earlier window.
 	start := m.model.Topology.Windows.StartOf(m.model.Topology.Windows.WindowAt(min(instant, m.checkpoint)))
 	if pop.charges.sumOverlapping(max(pop.getMeteredAt(), start-m.getLookback()), instant) > 0 {

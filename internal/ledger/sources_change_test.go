@@ -8,8 +8,11 @@ import (
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/lab/sim/disk"
+	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -294,5 +297,58 @@ func TestCompleteLogUnderLogDelayIsNotDoubtful(t *testing.T) {
 			}
 		}
 		requireWithin(t, name+": counted spend / bill", w.computeCountedRatio(), 1, 1.15)
+	}
+}
+
+// Each server of a CDN delivers its lines after its own delay. The audience grows, so a reading that lacked the slower lines would show
+// departures.
+func TestLogWhoseDelaysVaryAdmitsNoPassivePlayersBeyondTheCap(t *testing.T) {
+	for name, linesPerSecond := range map[string]int{"exact": 10, "sampled": 100} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := newUngatedOptions(player.Passive, 300, 365)
+			options.window, options.arePopsSilent = 4*time.Minute, true
+			options.edit = func(d *config.Deployment) {
+				declarePopsOfOneProvider(d)
+				d.Providers[0].LogDelay, d.Pops[roletest.PremiumPop].Retired = 2*time.Minute, true
+				d.Regions[0].ExpectedViewers = 800
+			}
+			w := newWorld(t, options)
+			w.viewers, w.propose = nil, func(*viewer) (topology.PopID, int) { return roletest.AlphaPop, 0 }
+			windows, linesBySecond := w.model.Topology.Windows, map[int][]keyedLine{}
+			for second := range 720 {
+				sentBytes, at := w.pops[0].byteCount, w.now
+				w.addViewers(1 + second%2)
+				w.runUntil(float64(second + 1))
+				if second%10 == 0 {
+					w.removeWaitingJoiners()
+				}
+				for _, v := range w.viewers {
+					v.reachesNoEdge = v.path != topology.NoPop
+				}
+				for index := range linesPerSecond {
+					line := keyedLine{key: linesample.Key{Window: windows.WindowAt(at)}}
+					line.Line = linesample.Line{
+						Hash: w.random.Uint64(), ByteCount: (w.pops[0].byteCount-sentBytes)/int64(linesPerSecond) + 1, OffsetMs: uint32(at-windows.StartOf(line.key.Window)) + 500,
+					}
+					deliverySecond := second + 10 + index%10*11
+					linesBySecond[deliverySecond] = append(linesBySecond[deliverySecond], line)
+				}
+				linesByKey := map[linesample.Key][]linesample.Line{}
+				for _, line := range linesBySecond[second] {
+					linesByKey[line.key] = append(linesByKey[line.key], line.Line)
+				}
+				for window := w.getWindow() - 1; window <= w.getWindow(); window++ {
+					if lines := linesByKey[linesample.Key{Window: window}]; len(lines) > 0 {
+						w.sendLogDelivery(w.edges[0].name, linesample.Key{Window: window}, lines)
+					}
+				}
+			}
+			requireWithin(t, "spend ratio", w.computeSpendRatio(2), 0.85, 1)
+			w.requireWithinCap()
+			if pops := w.getLedgerStatus().DoubtfulMeterPops; len(pops) > 0 {
+				t.Errorf("DoubtfulMeterPops is %v, expected none", pops)
+			}
+		})
 	}
 }

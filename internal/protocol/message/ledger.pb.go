@@ -853,12 +853,8 @@ type PopMeter struct {
 	ShiftedRate float64 `protobuf:"fixed64,22,opt,name=shifted_rate,json=shiftedRate,proto3" json:"shifted_rate,omitempty"`
 	// shortfall_micros is the reported use in the current window that the last rise of the counter has lacked.
 	ShortfallMicros int64 `protobuf:"varint,23,opt,name=shortfall_micros,json=shortfallMicros,proto3" json:"shortfall_micros,omitempty"`
-	// logged_bytes is the counter of a PoP whose log is its meter.
-	LoggedBytes int64 `protobuf:"varint,24,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
-	// logged_requests is the lines of logged_bytes that had a fee.
-	LoggedRequests int64 `protobuf:"varint,300,opt,name=logged_requests,json=loggedRequests,proto3" json:"logged_requests,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PopMeter) Reset() {
@@ -985,20 +981,6 @@ func (x *PopMeter) GetShiftedRate() float64 {
 func (x *PopMeter) GetShortfallMicros() int64 {
 	if x != nil {
 		return x.ShortfallMicros
-	}
-	return 0
-}
-
-func (x *PopMeter) GetLoggedBytes() int64 {
-	if x != nil {
-		return x.LoggedBytes
-	}
-	return 0
-}
-
-func (x *PopMeter) GetLoggedRequests() int64 {
-	if x != nil {
-		return x.LoggedRequests
 	}
 	return 0
 }
@@ -2227,7 +2209,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudience\x12\"\n" +
 	"\rresumed_at_ms\x18! \x01(\x03R\vresumedAtMs\x126\n" +
 	"\x15first_open_log_window\x18< \x01(\x12H\x00R\x12firstOpenLogWindow\x88\x01\x01B\x18\n" +
-	"\x16_first_open_log_windowJ\x04\b\x03\x10\x04\"\xa3\x05\n" +
+	"\x16_first_open_log_windowJ\x04\b\x03\x10\x04\"\xe4\x04\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12)\n" +
 	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12>\n" +
@@ -2243,10 +2225,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06floors\x18\x14 \x01(\v2\x0e.steer.SilenceR\x06floors\x12,\n" +
 	"\tmanifests\x18\x15 \x01(\v2\x0e.steer.SilenceR\tmanifests\x12!\n" +
 	"\fshifted_rate\x18\x16 \x01(\x01R\vshiftedRate\x12)\n" +
-	"\x10shortfall_micros\x18\x17 \x01(\x03R\x0fshortfallMicros\x12!\n" +
-	"\flogged_bytes\x18\x18 \x01(\x03R\vloggedBytes\x12(\n" +
-	"\x0flogged_requests\x18\xac\x02 \x01(\x03R\x0eloggedRequestsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
-	"\x10\r\"v\n" +
+	"\x10shortfall_micros\x18\x17 \x01(\x03R\x0fshortfallMicrosJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
+	"\x10\rJ\x04\b\x18\x10\x19J\x06\b\xac\x02\x10\xad\x02\"v\n" +
 	"\aSilence\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12-\n" +
