@@ -43,7 +43,8 @@
 // # Peers
 //
 // The edges of a region exchange their health. An edge redirects its players to a peer while it starts or stops
-// (handover.go), or when that peer reaches more of the other roles (peers.go). A session takes its grant along, so no
+// (handover.go), when that peer reaches more of the other roles, or when half of the edges get tokens for more PoPs
+// (peers.go). If fewer do, it redirects only the sessions that wait for a token. A session takes its grant along, so no
 // money has to move with it.
 //
 // # Dating a report
@@ -80,16 +81,18 @@
 // hears.
 //
 //   - A member starts: It answers no player until it has the settings and the freeze of every ledger, pop-agent and
-//     controller that it reaches. It waits 2 s for all of them, and then needs one.
+//     controller that it reaches. It waits 2 s for all of them, and then needs one. It also waits until the other edges
+//     know its clock (clocks.go).
 //   - It gets SIGTERM: It hands over like a named edge. The nodes forget it 2 s after its exit.
 //   - It is killed or cut off: steer status shows it as silent, and steer freeze as unconfirmed, for 15 s. Then it is
 //     forgotten, and its viewers count only where they reconnect.
-//   - It reaches fewer roles than another member: It fails /readyz and closes its connections. An outage of a whole
-//     role leaves all members ready.
+//   - It reaches fewer roles than another member, or fewer PoPs' grantors than half of them: It fails /readyz and closes
+//     its connections. An outage of a whole role leaves all members ready.
 //   - The pool has no member: The pool counts as one silent edge.
 //
 // Members do not talk to each other. Their pop-agents and controllers store the freeze, and relay it, the best member's
-// health and the list of live edges. Give the pop-agents an admin_address, so that steer freeze works without the
+// health and the lists of live edges and of their clocks.
+// Give the pop-agents an admin_address, so that steer freeze works without the
 // ledgers.
 //
 // A member connects to the other nodes, which reply on that connection. Only the ledgers call it, at --admin-address,

@@ -157,7 +157,7 @@ func (e *Edge) Tick(now clock.Millis) {
 		hasTokens:  now-e.tokens.acceptedAt <= cutOffTimeout,
 		hasBatches: now-e.leases.appliedAt <= cutOffTimeout,
 		hasCredit:  e.limiter.IsConfirmed(now) && e.supply.isKnown,
-	}, &e.clocks, e.Handler, e.leases)
+	}, e.tokens.listGrantedPops(now), &e.clocks, e.Handler, e.leases)
 }
 
 // ShouldRedirect reports whether a new session should use another edge.

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/edge/spendlimit"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
 )
@@ -29,6 +30,10 @@ type health struct {
 	hasTokens, hasBatches, hasCredit bool
 }
 
+func getHealth(report *message.EdgeHealth) health {
+	return health{report.HasTokens, report.HasBatches, report.HasCredit}
+}
+
 // isWorseThan reports whether other reaches a strict superset of the roles that h reaches.
 func (h health) isWorseThan(other health) bool {
 	return h != other && (other.hasTokens || !h.hasTokens) && (other.hasBatches || !h.hasBatches) &&
@@ -41,9 +46,13 @@ type peerTracker struct {
 	env      role.Environment
 	topology *topology.Topology
 	peers    []peer
-	sentAt   clock.Millis
+	// pops are those that the edge may use, in ascending order.
+	pops   []topology.PopID
+	sentAt clock.Millis
 	// worseSince is the time since which a peer is healthier, or 0.
 	worseSince clock.Millis
+	// behindAnySince and behindHalfSince are the times since which the results of comparePops hold, or 0.
+	behindAnySince, behindHalfSince clock.Millis
 	// isolatedSince is the time since which the edge reaches neither pop-agents nor peers, or 0.
 	isolatedSince clock.Millis
 	// hasWrongClock is the last argument of SetWrongClock.
@@ -73,7 +82,7 @@ func newPeerTracker(env role.Environment) *peerTracker {
 
 // reconfigure keeps the reports of the peers that t still has.
 func (p *peerTracker) reconfigure(t *topology.Topology) {
-	p.topology = t
+	p.topology, p.pops = t, t.ListEdgePops(p.env.Self)
 	previous := p.peers
 	p.peers = nil
 	for _, id := range t.ListEdgePeers(p.env.Self) {
@@ -90,7 +99,7 @@ func (p *peerTracker) record(now clock.Millis, from topology.NodeID, report *mes
 	}
 }
 
-func (p *peerTracker) update(now clock.Millis, own health, clocks *clockTable, handler *polling.Handler, leases *leaseTable) {
+func (p *peerTracker) update(now clock.Millis, own health, grantedPops []uint32, clocks *clockTable, handler *polling.Handler, leases *leaseTable) {
 	p.updateStart(now, own)
 	if p.handover.isDraining {
 		own = health{}
@@ -99,21 +108,61 @@ func (p *peerTracker) update(now clock.Millis, own health, clocks *clockTable, h
 	isIsolated := !own.hasTokens && len(p.peers) > 0
 	for _, other := range p.peers {
 		if other.isReachable(now) {
-			isWorse = isWorse || own.isWorseThan(health{other.report.HasTokens, other.report.HasBatches, other.report.HasCredit})
+			isWorse = isWorse || own.isWorseThan(getHealth(other.report))
 			isIsolated = false
 		}
 	}
 	trackSince(&p.worseSince, now, isWorse)
+	isBehindAny, isBehindHalf := p.comparePops(now, own, grantedPops)
+	trackSince(&p.behindAnySince, now, isBehindAny)
+	trackSince(&p.behindHalfSince, now, isBehindHalf)
 	trackSince(&p.isolatedSince, now, isIsolated)
 	if now-p.sentAt >= healthInterval {
 		p.sentAt = now
 		p.sendToAll(&message.EdgeHealth{
-			HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasCredit: own.hasCredit,
+			HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasCredit: own.hasCredit, GrantedPops: grantedPops,
 			IsStarting: p.handover.isStarting, IsDraining: p.handover.isDraining,
 			Clock: uint32(clocks.Own), ObservedClocks: clocks.observed.ListClocks(),
 			RenewedSessions: handler.TakeRenewedSessions(), GroupsCompleteUntilMs: leases.listGroupProgress(),
 		})
 	}
+}
+
+// comparePops reports whether any, and whether at least half, of the edges that could serve this one's sessions have a grantor for
+// more of its PoPs. All sessions leave only in the second case, so the lack of a pop-agent at most doubles the load of an edge.
+func (p *peerTracker) comparePops(now clock.Millis, own health, grantedPops []uint32) (isBehindAny, isBehindHalf bool) {
+	ownCount := p.countUsablePops(grantedPops)
+	if ownCount == len(p.pops) {
+		return false, false
+	}
+	edgeCount, betterCount := 1, 0
+	for _, other := range p.peers {
+		if !other.isAvailable(now) || getHealth(other.report) != own || !p.servesAllRegions(other.id) {
+			continue
+		}
+		edgeCount++
+		if p.countUsablePops(other.report.GrantedPops) > ownCount {
+			isBehindAny = true
+			if !other.report.IsMinority {
+				betterCount++
+			}
+		}
+	}
+	return isBehindAny, 2*betterCount >= edgeCount
+}
+
+func (p *peerTracker) countUsablePops(pops []uint32) int {
+	return sliceutil.CountMatches(pops, func(pop uint32) bool {
+		_, isUsable := slices.BinarySearch(p.pops, topology.PopID(pop))
+		return isUsable
+	})
+}
+
+// servesAllRegions reports whether the edge for which other reports serves each region of this one.
+func (p *peerTracker) servesAllRegions(other topology.NodeID) bool {
+	return p.env.Self.IsMember() || !slices.ContainsFunc(p.topology.ListEdgeRegions(p.env.Self), func(region topology.RegionID) bool {
+		return !slices.Contains(p.topology.ListEdgeRegions(other), region)
+	})
 }
 
 func (p *peerTracker) sendToAll(payload proto.Message) {
@@ -141,9 +190,13 @@ func (e *Edge) shouldRedirectJoiners(now clock.Millis) bool {
 }
 
 // needsPeersTokens reports whether a session that gets no move from path should ask another edge for one. That is so if it
-// cannot stay, and the edge lacks most of its pop-agents while most of its peers may reach them.
-func (e *Edge) needsPeersTokens(now clock.Millis, path topology.PopID) bool {
-	if path != topology.NoPop && !e.dispatcher.IsPopFailing(path) || !e.tokens.lacksMostAgents(now, suspicionTimeout) {
+// cannot stay, and a peer has more PoPs, or the edge lacks most of its pop-agents while most of its peers may reach them.
+func (e *Edge) needsPeersTokens(now clock.Millis, report *player.Report) bool {
+	mustMove := report.Path == topology.NoPop || e.dispatcher.IsPopFailing(report.Path)
+	if hasLasted(now, e.peers.behindAnySince) && (mustMove || !e.env.Settings.IsPopAllowed(now, report.Cohort, report.Path)) {
+		return true
+	}
+	if !mustMove || !e.tokens.lacksMostAgents(now, suspicionTimeout) {
 		return false
 	}
 	return 2*sliceutil.CountMatches(e.peers.peers, func(other peer) bool { return !other.isReachable(now) || other.report.HasTokens }) > len(e.peers.peers)
@@ -163,6 +216,8 @@ func trackSince(since *clock.Millis, now clock.Millis, condition bool) {
 	}
 }
 
+func hasLasted(now, since clock.Millis) bool { return since != 0 && now-since >= healthierDelay }
+
 // shouldRedirect reports whether to send a session that arrived at createdAt to a peer. An isolated edge cannot know
 // whether its peers are any better, so it keeps a playing session that has already been sent back to it, unless a wrong
 // clock is the cause of its isolation.
@@ -170,6 +225,6 @@ func (p *peerTracker) shouldRedirect(now, createdAt clock.Millis, isJoiner bool)
 	if p.handover.isDraining && len(p.peers) > 0 {
 		return slices.ContainsFunc(p.peers, func(other peer) bool { return !other.isReachable(now) || !other.report.IsDraining })
 	}
-	return p.handover.isRedirecting && (isJoiner || p.handover.isDraining) || p.worseSince != 0 && now-p.worseSince >= healthierDelay ||
+	return p.handover.isRedirecting && (isJoiner || p.handover.isDraining) || hasLasted(now, p.worseSince) || hasLasted(now, p.behindHalfSince) ||
 		p.isolatedSince != 0 && (isJoiner || p.hasWrongClock || createdAt < p.isolatedSince)
 }

@@ -111,7 +111,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 		s.playback.path = directive.MoveTo
 	}
 	directive.RedirectToPeer = e.peers.shouldRedirect(now, s.createdAt, isWaiting) || isWaiting && e.shouldRedirectJoiners(now) ||
-		directive.MoveTo == topology.NoPop && e.needsPeersTokens(now, report.Path)
+		directive.MoveTo == topology.NoPop && e.needsPeersTokens(now, report)
 	if directive.RedirectToPeer {
 		e.limiter.Deactivate(now, &s.charge)
 		e.dispatcher.RemoveSession(&s.dispatch)

@@ -104,7 +104,7 @@ func (e *Edge) reviewSession(now clock.Millis, extended *extension) {
 		proposal.MoveTo = topology.NoPop
 	}
 	grantedRung := state.grant.RungAt(e.getLadder(report), now)
-	needsPeer := acceptsPush && proposal.MoveTo == topology.NoPop && e.needsPeersTokens(now, report.Path) &&
+	needsPeer := acceptsPush && proposal.MoveTo == topology.NoPop && e.needsPeersTokens(now, report) &&
 		!e.tokens.lacksMostAgents(now, maxPushedRedirectAge)
 	if proposal.MoveTo == topology.NoPop && proposal.StayRung >= grantedRung && !needsPeer {
 		return

@@ -51,6 +51,8 @@ type popTokens struct {
 	undirectedCount, undirectedKbps    int64
 	// hasGrant is false until the first grant, before which the edge cannot know whether the PoP limits bitrates.
 	hasGrant bool
+	// grantedAt is the time of the last answer of a grantor that holds any of the headroom.
+	grantedAt clock.Millis
 	// arrivalKbps is the ceiling that the last arrival asked for. It is the weight of a shortage.
 	arrivalKbps int64
 	validUntil  clock.Millis
@@ -246,6 +248,16 @@ func (t *tokenTable) lacksMostAgents(now, timeout clock.Millis) bool {
 	return balance > 0
 }
 
+// listGrantedPops returns EdgeHealth.GrantedPops.
+func (t *tokenTable) listGrantedPops(now clock.Millis) (pops []uint32) {
+	for pop := range t.pops {
+		if now-t.pops[pop].grantedAt <= cutOffTimeout {
+			pops = append(pops, uint32(pop))
+		}
+	}
+	return pops
+}
+
 func (t *tokenTable) listReachedAgents(now clock.Millis) (reached []*message.AgentProcess) {
 	for _, link := range t.agents {
 		if startedAt := link.newest.GetStartTime(now); startedAt != 0 {
@@ -362,6 +374,9 @@ func (t *tokenTable) accept(now clock.Millis, agent topology.NodeID, grants *mes
 		if pop := topology.PopID(grant.Pop); slices.Contains(link.pops, pop) && t.selectGrantor(now, agent, grants.AgentIncarnation, grant) {
 			tokens := &t.pops[pop]
 			tokens.hasGrant = true
+			if !t.topology.Pops[pop].IsDeclared || grant.LeasePriority > 0 {
+				tokens.grantedAt = now
+			}
 			tokens.usedLimit = grant.UsedLimit
 			tokens.spareCount = grant.SpareCount
 			tokens.hasKbpsLimit = grant.HasKbpsLimit

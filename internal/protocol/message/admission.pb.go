@@ -661,8 +661,12 @@ type EdgeHealth struct {
 	RenewedSessions []uint64 `protobuf:"fixed64,71,rep,packed,name=renewed_sessions,json=renewedSessions,proto3" json:"renewed_sessions,omitempty"`
 	// groups_complete_until_ms has, by shard, the time until which the sender has the decisions for shared playlists.
 	GroupsCompleteUntilMs map[uint32]int64 `protobuf:"bytes,72,rep,name=groups_complete_until_ms,json=groupsCompleteUntilMs,proto3" json:"groups_complete_until_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// granted_pops lists, in ascending order, the PoPs for which the sender reaches a pop-agent that holds headroom.
+	GrantedPops []uint32 `protobuf:"varint,73,rep,packed,name=granted_pops,json=grantedPops,proto3" json:"granted_pops,omitempty"`
+	// is_minority is set by a pool's relay if fewer than half of the members have more granted_pops than the receiver.
+	IsMinority    bool `protobuf:"varint,74,opt,name=is_minority,json=isMinority,proto3" json:"is_minority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EdgeHealth) Reset() {
@@ -758,6 +762,20 @@ func (x *EdgeHealth) GetGroupsCompleteUntilMs() map[uint32]int64 {
 	return nil
 }
 
+func (x *EdgeHealth) GetGrantedPops() []uint32 {
+	if x != nil {
+		return x.GrantedPops
+	}
+	return nil
+}
+
+func (x *EdgeHealth) GetIsMinority() bool {
+	if x != nil {
+		return x.IsMinority
+	}
+	return false
+}
+
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
@@ -827,7 +845,7 @@ const file_admission_proto_rawDesc = "" +
 	"live_edges\x18\x16 \x03(\v2\x12.steer.RegionEdgesR\tliveEdges\"=\n" +
 	"\vRegionEdges\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x16\n" +
-	"\x06clocks\x18\x02 \x03(\rR\x06clocks\"\xec\x03\n" +
+	"\x06clocks\x18\x02 \x03(\rR\x06clocks\"\xb0\x04\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
@@ -843,7 +861,10 @@ const file_admission_proto_rawDesc = "" +
 	"\x05clock\x18\x14 \x01(\rR\x05clock\x12'\n" +
 	"\x0fobserved_clocks\x18\x15 \x03(\rR\x0eobservedClocks\x12)\n" +
 	"\x10renewed_sessions\x18G \x03(\x06R\x0frenewedSessions\x12e\n" +
-	"\x18groups_complete_until_ms\x18H \x03(\v2,.steer.EdgeHealth.GroupsCompleteUntilMsEntryR\x15groupsCompleteUntilMs\x1aH\n" +
+	"\x18groups_complete_until_ms\x18H \x03(\v2,.steer.EdgeHealth.GroupsCompleteUntilMsEntryR\x15groupsCompleteUntilMs\x12!\n" +
+	"\fgranted_pops\x18I \x03(\rR\vgrantedPops\x12\x1f\n" +
+	"\vis_minority\x18J \x01(\bR\n" +
+	"isMinority\x1aH\n" +
 	"\x1aGroupsCompleteUntilMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10GB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"

@@ -100,7 +100,7 @@ func Start(options Options) (*Node, error) {
 		clock: clock.NewSteady(options.Monotonic, options.SystemTime),
 		links: link.NewEndpoint(options.Incarnation, options.Send), settingsPoll: settingsPoll{pollCount: options.Incarnation >> 1},
 	}
-	n.poolState = poolState{isAwaitingOrders: n.self.IsMember(), healthiest: map[topology.NodeID]memberHealth{}}
+	n.poolState = poolState{isAwaitingOrders: n.self.IsMember(), healths: map[topology.NodeID][]memberHealth{}}
 	if n.self.IsMember() {
 		n.adminAddress = options.AdminAddress
 	}

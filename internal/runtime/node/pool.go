@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -25,7 +26,7 @@ const (
 	memberTimeout = telemetry.MaxAge
 	// stoppedMemberTimeout replaces memberTimeout for a member that was handing over.
 	stoppedMemberTimeout = 2 * nodestatus.Interval
-	// healthLifetime is how long a relay repeats one member's health, unless that member or a healthier one reports.
+	// healthLifetime is how long a relay considers a member's health.
 	healthLifetime = clock.Second
 )
 
@@ -34,8 +35,8 @@ type poolState struct {
 	// adminAddress and isAwaitingOrders are used on a member.
 	adminAddress     string
 	isAwaitingOrders bool
-	// healthiest is used on a relay, and is keyed by the pool.
-	healthiest map[topology.NodeID]memberHealth
+	// healths is used on a relay, and is keyed by the pool. Each list has the newest first.
+	healths map[topology.NodeID][]memberHealth
 	// groupProgress is used on a relay. It has the furthest of the members' recent EdgeHealth.GroupsCompleteUntilMs.
 	groupProgress map[uint32]shardProgress
 	// memberClocks is used on a controller, so that the members know each other's clocks without any pop-agent.
@@ -93,16 +94,29 @@ func rankHealth(health *message.EdgeHealth) int {
 	return rank
 }
 
+// compareHealths ranks members by the roles that they reach, and then by their PoPs.
+func compareHealths(a, b memberHealth) int {
+	return cmp.Or(rankHealth(a.health)-rankHealth(b.health), len(a.health.GrantedPops)-len(b.health.GrantedPops))
+}
+
+// recordHealth returns a copy of the health of the healthiest member in the pool of member.
+func (n *Node) recordHealth(member topology.NodeID, health *message.EdgeHealth) *message.EdgeHealth {
+	own := memberHealth{member, health, n.now}
+	healths := slices.Insert(slices.DeleteFunc(n.healths[member.GetEntry()], func(known memberHealth) bool {
+		return known.member == member || n.now-known.receivedAt > healthLifetime
+	}), 0, own)
+	n.healths[member.GetEntry()] = healths
+	best := proto.CloneOf(slices.MaxFunc(healths, compareHealths).health)
+	comparableCount := sliceutil.CountMatches(healths, func(known memberHealth) bool { return rankHealth(known.health) >= rankHealth(health) })
+	best.IsMinority = 2*sliceutil.CountMatches(healths, func(known memberHealth) bool { return compareHealths(known, own) > 0 }) < comparableCount
+	return best
+}
+
 // relayHealth answers a member with the health of the healthiest one of its pool, and with a freeze order that it lacks.
 func (n *Node) relayHealth(member topology.NodeID, header *message.LinkHeader, health *message.EdgeHealth) {
-	best := n.healthiest[member.GetEntry()]
-	if best.member == member || n.now-best.receivedAt > healthLifetime || rankHealth(health) >= rankHealth(best.health) {
-		best = memberHealth{member, proto.CloneOf(health), n.now}
-		// The receiver has no link to that member, so the message proves no clock.
-		best.health.Clock, best.health.ObservedClocks, best.health.RenewedSessions = 0, nil, nil
-		n.healthiest[member.GetEntry()] = best
-	}
-	reply := proto.CloneOf(best.health)
+	reply := n.recordHealth(member, health)
+	// The receiver has no link to that member, so the message proves no clock.
+	reply.Clock, reply.ObservedClocks, reply.RenewedSessions = 0, nil, nil
 	reply.GroupsCompleteUntilMs = n.mergeGroupProgress(health.GroupsCompleteUntilMs)
 	if n.role == config.RoleController {
 		n.memberClocks.RecordProof(n.now, player.ClockID(health.Clock))
