@@ -27,6 +27,7 @@ type Controller struct {
 	// members holds the keys of nonces that belong to each pool, in the order of their first heartbeats.
 	members        map[topology.NodeID][]topology.NodeID
 	edgesCheckedAt clock.Millis
+	isFrozen       bool
 }
 
 // ListGroups returns the Raft groups of all shards.
@@ -160,6 +161,7 @@ func (c *Controller) Tick(now clock.Millis) {
 			}
 			c.leaders[shard] = newLeader(now, c, topology.ShardID(shard), term)
 		}
+		c.leaders[shard].applyNodeFreeze(now)
 		c.leaders[shard].tick(now)
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The new member signed grants at once, but the others learned its clock from a pop-agent only once a second, and took those grants for expired. Without pop-agents they never learned it. The member also sent heartbeats before it had the freeze order, and a leader took those as proof that nothing was frozen.
 
-**Fix.** A pop-agent lists the clocks in every reply for a second after it has seen a new one, and the controllers list the members' clocks in their answers to the members' health. A member serves 750 ms after one of those lists has named its own clock, by when every other edge has asked again. A named edge beside a pool waits likewise, for at most 2 s. A member sends no heartbeat until it has its orders.
+**Fix.** A pop-agent lists the clocks in every reply for a second after it has seen a new one, and the controllers list the members' clocks in their answers to the members' health. A member serves 750 ms after one of those lists has named its own clock, by when every other edge has asked again. A named edge beside a pool waits likewise, for at most 2 s. A member sends no heartbeat until it has its orders. Every controller now gets the freeze too, and holds the groups by it, which covers named edges that were down when it was ordered.
 
 **Tests.** `TestNewEdgeServesOnlyOnceAllEdgesKnowEachOthersClocks`, `TestMembersKnowTheirPredecessorsAfterARestartWithAllPopAgents` and `TestEdgesThatStartWithoutTheFreezeRaiseNoGroup`.
 

@@ -135,15 +135,16 @@ func (n *Node) publishStatus() {
 	}
 }
 
-// recordStatus keeps a peer's status and its newer freeze order, and tells an edge, a ledger or a pool's relay of a freeze order that it lacks.
+// recordStatus keeps a peer's status and its newer freeze order, and tells an edge, a ledger, a controller or a pool's pop-agent of a freeze order that it lacks.
 func (n *Node) recordStatus(from topology.NodeID, received *message.NodeStatus) {
 	if received.CreatedAtMs <= n.statuses[from].GetCreatedAtMs() {
 		return
 	}
 	n.statuses[from] = received
 	n.mergeFreeze(received.Freeze)
-	isRelay := n.settings.Topology.Deployment.HasPool() && n.settings.Topology.FindNode(from).Role != config.RoleAggregator
-	if (received.Edge != nil || received.Ledger != nil || isRelay) && status.CompareFreezes(received.Freeze, n.freeze) < 0 {
+	senderRole := n.settings.Topology.FindNode(from).Role
+	needsFreeze := senderRole != config.RoleAggregator && (senderRole != config.RolePopAgent || n.settings.Topology.Deployment.HasPool())
+	if needsFreeze && status.CompareFreezes(received.Freeze, n.freeze) < 0 {
 		n.Send(from, n.freeze)
 	}
 }

@@ -84,7 +84,7 @@ func startController(env role.Environment, _ Observer) (registration, error) {
 	if err != nil {
 		return registration{}, err
 	}
-	return registration{core: core, fillStatus: core.FillStatus, replicas: core.GetHost()}, nil
+	return registration{core: core, fillStatus: core.FillStatus, replicas: core.GetHost(), setFrozen: core.SetFrozen}, nil
 }
 
 func startLedger(env role.Environment, _ Observer) (registration, error) {

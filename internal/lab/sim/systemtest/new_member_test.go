@@ -104,6 +104,7 @@ func TestEdgesThatStartWithoutTheFreezeRaiseNoGroup(t *testing.T) {
 	}{
 		"members":                               {engine.ConvertEdgesToPools, []config.Role{config.RoleEdge}},
 		"members, with the controllers unaware": {engine.ConvertEdgesToPools, []config.Role{config.RoleEdge, config.RoleController}},
+		"named edges that were down":            {nil, []config.Role{config.RoleEdge}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
