@@ -1018,6 +1018,40 @@ components:
         - name
         - coverage
       type: object
+    GroupDecision:
+      additionalProperties: false
+      properties:
+        effective_at:
+          description: It applies to the segments that are published from this time on. Absent for the sequence 0.
+          format: date-time
+          type: string
+        epoch:
+          format: int64
+          minimum: 0
+          type: integer
+        is_limited:
+          description: An operator's limit lowers a rung. Otherwise the money, the PoP's capacity or the pace of raises binds.
+          type: boolean
+        rungs_kbps:
+          description: The rung of each group, up to the device class's highest.
+          items:
+            format: int32
+            minimum: 0
+            type: integer
+          type:
+            - array
+            - "null"
+        sequence:
+          description: 0 before the first decision, when nothing limits the groups.
+          format: int64
+          minimum: 0
+          type: integer
+      required:
+        - epoch
+        - sequence
+        - rungs_kbps
+        - is_limited
+      type: object
     GroupMoment:
       additionalProperties: false
       properties:
@@ -1707,7 +1741,7 @@ components:
           format: double
           type: number
         effective_ceiling_kbps:
-          description: The lowest of ceiling_kbps, the device class's highest bitrate and the PoP's capacity price.
+          description: The lowest of ceiling_kbps, the device class's highest bitrate and the PoP's capacity price. On a PoP of shared_ceilings, it binds only the module.
           format: int32
           minimum: 0
           type: integer
@@ -2071,8 +2105,15 @@ components:
       properties:
         channel:
           type: string
+        earlier:
+          description: The decisions of the five minutes before, newest first, on the ladder at renewed_at.
+          items:
+            $ref: "#/components/schemas/GroupDecision"
+          type:
+            - array
+            - "null"
         effective_at:
-          description: It applies to the segments that are published from this time on.
+          description: It applies to the segments that are published from this time on. Absent for the sequence 0.
           format: date-time
           type: string
         epoch:
@@ -2085,7 +2126,7 @@ components:
         pop:
           type: string
         rungs_kbps:
-          description: The rung of each group.
+          description: The rung of each group, up to the device class's highest.
           items:
             format: int32
             minimum: 0
@@ -2094,6 +2135,7 @@ components:
             - array
             - "null"
         sequence:
+          description: 0 before the first decision, when nothing limits the groups.
           format: int64
           minimum: 0
           type: integer
@@ -2102,7 +2144,6 @@ components:
         - channel
         - epoch
         - sequence
-        - effective_at
         - rungs_kbps
         - is_limited
       type: object

@@ -132,17 +132,17 @@ func PrintExplanation(output io.Writer, explanation *explain.Explanation) {
 	fmt.Fprintf(output, "%s, shard %d. The first decision below was last renewed at %s.\n",
 		explanation.Cohort, explanation.Shard, formatTime(explanation.RenewedAt))
 	if len(explanation.SharedCeilings) > 0 {
-		fmt.Fprintln(output, "On these paths, shared playlists set the rung of players without the module, in place of the ceilings further below.")
+		fmt.Fprintln(output, "On these paths, shared playlists set the rung of players without the module.")
 		printTable(output, "  PATH\tCHANNEL\tEPOCH, SEQUENCE\tSINCE\tKBIT/S OF EACH GROUP", explanation.SharedCeilings, func(c explain.SharedCeiling) string {
-			row := fmt.Sprintf("  %s\t%s\t%d, %d\t%s\t%s", c.Pop, c.Channel, c.Epoch, c.Sequence, formatTime(c.EffectiveAt), strings.Trim(fmt.Sprint(c.RungsKbps), "[]"))
-			if c.IsLimited {
-				row += ", under an operator's limit"
+			rows := []string{fmt.Sprintf("  %s\t%s\t%s", c.Pop, c.Channel, formatGroupDecision(c.GroupDecision))}
+			for _, earlier := range c.Earlier {
+				rows = append(rows, "\t\t"+formatGroupDecision(earlier))
 			}
-			return row
+			return strings.Join(rows, "\n")
 		})
 	}
 	fmt.Fprintln(output, "Beyond the rates under LEAVING, an edge moves a single viewer whose download is late or fails.")
-	for _, decision := range explanation.Decisions {
+	for index, decision := range explanation.Decisions {
 		fmt.Fprintf(output, "\nEpoch %d, sequence %d, digest %s\n", decision.Epoch, decision.Sequence, decision.Digest)
 		switch {
 		case decision.Sequence == 0:
@@ -159,12 +159,32 @@ func PrintExplanation(output io.Writer, explanation *explain.Explanation) {
 		}
 		used := slices.DeleteFunc(slices.Clone(decision.Paths), func(path explain.Path) bool { return path.Share == 0 && path.DepartureRate == 0 })
 		printTable(output, "  PATH\tSHARE OF ARRIVALS\tLEAVING\tCEILING", used, func(path explain.Path) string {
-			return fmt.Sprintf("  %s\t%.1f%%\t%.1f%%/s\t%d kbit/s", path.Pop, 100*path.Share, 100*path.DepartureRate, path.EffectiveCeilingKbps)
+			row := fmt.Sprintf("  %s\t%.1f%%\t%.1f%%/s\t%d kbit/s", path.Pop, 100*path.Share, 100*path.DepartureRate, path.EffectiveCeilingKbps)
+			switch rungsKbps := explanation.ListSharedRungs(path.Pop); {
+			case len(rungsKbps) == 0:
+				return row
+			case index > 0:
+				return row + " with the module"
+			default:
+				return fmt.Sprintf("%s with the module, otherwise up to %d kbit/s", row, slices.Max(rungsKbps))
+			}
 		})
 		if count := len(decision.Paths) - len(used); count > 0 {
 			fmt.Fprintf(output, "  Paths that are only fallbacks: %d; --json lists them\n", count)
 		}
 	}
+}
+
+func formatGroupDecision(decision explain.GroupDecision) string {
+	since := "no decision yet"
+	if decision.Sequence != 0 {
+		since = formatTime(decision.EffectiveAt)
+	}
+	row := fmt.Sprintf("%d, %d\t%s\t%s", decision.Epoch, decision.Sequence, since, strings.Trim(fmt.Sprint(decision.RungsKbps), "[]"))
+	if decision.IsLimited {
+		row += ", under an operator's limit"
+	}
+	return row
 }
 
 func formatConfirmation(isConfirmed bool) string {

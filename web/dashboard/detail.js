@@ -93,7 +93,8 @@ async function loadCohort(cohort, atMs) {
     renderNote(`Shard ${explanation.shard} last renewed the first one at ${formatTime(explanation.renewed_at)}. Beyond the rates under Leaving, ` +
       'an edge moves a single viewer whose download is late or fails to another of the paths, and a player may fail over by itself.'),
     ...(explanation.shared_ceilings ?? []).map((shared) => renderNote(`On ${shared.pop}, shared playlists have given the groups of players without ` +
-      `the module ${shared.rungs_kbps.join(', ')} kbit/s of ${shared.channel} since ${formatTime(shared.effective_at)}, in place of the ceilings below.`)),
+      `the module ${shared.rungs_kbps.join(', ')} kbit/s of ${shared.channel}${shared.effective_at ? ` since ${formatTime(shared.effective_at)}` : ''}, ` +
+      'in place of the ceilings below.')),
     ...explanation.decisions.map(renderDecision),
   ];
   return [renderHeading('Viewers now'), renderTotal(breakdown),

@@ -250,7 +250,7 @@ export interface Explanation {
   shard: number;
   renewed_at: string;
   decisions: Decision[];
-  shared_ceilings?: {pop: string, channel: string, rungs_kbps: number[], effective_at: string}[];
+  shared_ceilings?: {pop: string, channel: string, rungs_kbps: number[], effective_at?: string}[];
 }
 
 export type SampleField = Exclude<keyof Sample, 'time_ms' | 'is_partial'>;

@@ -61,7 +61,7 @@ type Path struct {
 	Share                float64 `json:"share" doc:"The share of joins and moves that it gets; 0 for a fallback."`
 	DepartureRate        float64 `json:"departure_rate" doc:"The share of its viewers that are expected to leave each second."`
 	CeilingKbps          uint32  `json:"ceiling_kbps" doc:"The ceiling in the lease."`
-	EffectiveCeilingKbps uint32  `json:"effective_ceiling_kbps" doc:"The lowest of ceiling_kbps, the device class's highest bitrate and the PoP's capacity price."`
+	EffectiveCeilingKbps uint32  `json:"effective_ceiling_kbps" doc:"The lowest of ceiling_kbps, the device class's highest bitrate and the PoP's capacity price. On a PoP of shared_ceilings, it binds only the module."`
 }
 
 // Query selects the newest Count decisions for Cohort at the time At.
@@ -105,7 +105,7 @@ func Read(fileSystem vfs.FS, dataDirectory string, t *topology.Topology, query Q
 	}
 	// Only an earlier release's log of holds alone takes it from the present settings.
 	explanation.DeviceMaxKbps = cmp.Or(recent.deviceMaxKbps, uint32(t.Deployment.DeviceClasses[query.Cohort.Device()].MaxKbps))
-	explanation.SharedCeilings = listSharedCeilings(t, query.Cohort, recent.GetGroups())
+	explanation.SharedCeilings = listSharedCeilings(t, query, recent.Replay, explanation.DeviceMaxKbps)
 	issues[len(issues)-1].deviceMaxKbps = explanation.DeviceMaxKbps
 	for _, issued := range slices.Backward(issues[max(0, len(issues)-query.Count):]) {
 		issued.deviceMaxKbps = cmp.Or(issued.deviceMaxKbps, explanation.DeviceMaxKbps)

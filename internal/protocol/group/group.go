@@ -80,13 +80,18 @@ func (id ID) getDither() float32 {
 // SelectKbps returns the bitrate of the group's rung on channel under decision, which may be nil.
 func (id ID) SelectKbps(t *topology.Topology, channel topology.ChannelID, decision *message.GroupDecision) uint32 {
 	ladder := t.Channels[channel].Ladder
+	return ladder[id.SelectRung(ladder, channel, decision)]
+}
+
+// SelectRung returns the group's rung on ladder, which is that of channel, under decision, which may be nil.
+func (id ID) SelectRung(ladder topology.Ladder, channel topology.ChannelID, decision *message.GroupDecision) int {
 	rung := ladder.SelectRung(GetCeiling(decision, id.Device), id.getDither())
 	for _, limit := range decision.GetLimits() {
 		if int(limit.Device) == id.Device && (limit.Channel == nil || *limit.Channel == uint32(channel)) {
 			rung = min(rung, ladder.FindRung(limit.Kbps))
 		}
 	}
-	return ladder[rung]
+	return rung
 }
 
 // GetCeiling returns the ceiling of a device class under decision, which may be nil.

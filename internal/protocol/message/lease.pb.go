@@ -300,8 +300,11 @@ type ShardDefaults struct {
 	Lease *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	// device_max_kbps is indexed by device class.
 	DeviceMaxKbps []uint32 `protobuf:"varint,2,rep,packed,name=device_max_kbps,json=deviceMaxKbps,proto3" json:"device_max_kbps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// shared_playlist_pops are the region's PoPs with ceiling groups. If it has any, ladders is indexed by channel.
+	SharedPlaylistPops []uint32         `protobuf:"varint,3,rep,packed,name=shared_playlist_pops,json=sharedPlaylistPops,proto3" json:"shared_playlist_pops,omitempty"`
+	Ladders            []*ChannelLadder `protobuf:"bytes,4,rep,name=ladders,proto3" json:"ladders,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardDefaults) Reset() {
@@ -348,6 +351,65 @@ func (x *ShardDefaults) GetDeviceMaxKbps() []uint32 {
 	return nil
 }
 
+func (x *ShardDefaults) GetSharedPlaylistPops() []uint32 {
+	if x != nil {
+		return x.SharedPlaylistPops
+	}
+	return nil
+}
+
+func (x *ShardDefaults) GetLadders() []*ChannelLadder {
+	if x != nil {
+		return x.Ladders
+	}
+	return nil
+}
+
+// ChannelLadder has a channel's bitrates in ascending order.
+type ChannelLadder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RungsKbps     []uint32               `protobuf:"varint,1,rep,packed,name=rungs_kbps,json=rungsKbps,proto3" json:"rungs_kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChannelLadder) Reset() {
+	*x = ChannelLadder{}
+	mi := &file_lease_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChannelLadder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChannelLadder) ProtoMessage() {}
+
+func (x *ChannelLadder) ProtoReflect() protoreflect.Message {
+	mi := &file_lease_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChannelLadder.ProtoReflect.Descriptor instead.
+func (*ChannelLadder) Descriptor() ([]byte, []int) {
+	return file_lease_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ChannelLadder) GetRungsKbps() []uint32 {
+	if x != nil {
+		return x.RungsKbps
+	}
+	return nil
+}
+
 // ShardSnapshot is the state of a shard's state machine.
 type ShardSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -365,7 +427,7 @@ type ShardSnapshot struct {
 
 func (x *ShardSnapshot) Reset() {
 	*x = ShardSnapshot{}
-	mi := &file_lease_proto_msgTypes[3]
+	mi := &file_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +439,7 @@ func (x *ShardSnapshot) String() string {
 func (*ShardSnapshot) ProtoMessage() {}
 
 func (x *ShardSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[3]
+	mi := &file_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +452,7 @@ func (x *ShardSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSnapshot.ProtoReflect.Descriptor instead.
 func (*ShardSnapshot) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{3}
+	return file_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardSnapshot) GetBatchNumber() uint64 {
@@ -460,7 +522,7 @@ type Nonce struct {
 
 func (x *Nonce) Reset() {
 	*x = Nonce{}
-	mi := &file_lease_proto_msgTypes[4]
+	mi := &file_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +534,7 @@ func (x *Nonce) String() string {
 func (*Nonce) ProtoMessage() {}
 
 func (x *Nonce) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[4]
+	mi := &file_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +547,7 @@ func (x *Nonce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nonce.ProtoReflect.Descriptor instead.
 func (*Nonce) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{4}
+	return file_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Nonce) GetIncarnation() uint64 {
@@ -514,7 +576,7 @@ type ShardPosition struct {
 
 func (x *ShardPosition) Reset() {
 	*x = ShardPosition{}
-	mi := &file_lease_proto_msgTypes[5]
+	mi := &file_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +588,7 @@ func (x *ShardPosition) String() string {
 func (*ShardPosition) ProtoMessage() {}
 
 func (x *ShardPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[5]
+	mi := &file_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +601,7 @@ func (x *ShardPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardPosition.ProtoReflect.Descriptor instead.
 func (*ShardPosition) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{5}
+	return file_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardPosition) GetShard() uint32 {
@@ -579,7 +641,7 @@ type EdgeHeartbeat struct {
 
 func (x *EdgeHeartbeat) Reset() {
 	*x = EdgeHeartbeat{}
-	mi := &file_lease_proto_msgTypes[6]
+	mi := &file_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +653,7 @@ func (x *EdgeHeartbeat) String() string {
 func (*EdgeHeartbeat) ProtoMessage() {}
 
 func (x *EdgeHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[6]
+	mi := &file_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +666,7 @@ func (x *EdgeHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeHeartbeat.ProtoReflect.Descriptor instead.
 func (*EdgeHeartbeat) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{6}
+	return file_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EdgeHeartbeat) GetNonce() *Nonce {
@@ -646,7 +708,7 @@ type StoredPositions struct {
 
 func (x *StoredPositions) Reset() {
 	*x = StoredPositions{}
-	mi := &file_lease_proto_msgTypes[7]
+	mi := &file_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +720,7 @@ func (x *StoredPositions) String() string {
 func (*StoredPositions) ProtoMessage() {}
 
 func (x *StoredPositions) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[7]
+	mi := &file_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +733,7 @@ func (x *StoredPositions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPositions.ProtoReflect.Descriptor instead.
 func (*StoredPositions) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{7}
+	return file_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredPositions) GetHistoryId() uint64 {
@@ -705,7 +767,7 @@ type StoredClocks struct {
 
 func (x *StoredClocks) Reset() {
 	*x = StoredClocks{}
-	mi := &file_lease_proto_msgTypes[8]
+	mi := &file_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +779,7 @@ func (x *StoredClocks) String() string {
 func (*StoredClocks) ProtoMessage() {}
 
 func (x *StoredClocks) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[8]
+	mi := &file_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +792,7 @@ func (x *StoredClocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredClocks.ProtoReflect.Descriptor instead.
 func (*StoredClocks) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{8}
+	return file_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredClocks) GetStoredAtMs() int64 {
@@ -790,7 +852,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_lease_proto_msgTypes[9]
+	mi := &file_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +864,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_lease_proto_msgTypes[9]
+	mi := &file_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +877,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_lease_proto_rawDescGZIP(), []int{9}
+	return file_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Batch) GetPosition() *ShardPosition {
@@ -913,10 +975,15 @@ const file_lease_proto_rawDesc = "" +
 	"\x06resume\x18\x0f \x01(\v2\r.steer.ResumeR\x06resume\x120\n" +
 	"\bdefaults\x18\x10 \x01(\v2\x14.steer.ShardDefaultsR\bdefaults\x12%\n" +
 	"\x06escrow\x18\x1e \x01(\v2\r.steer.EscrowR\x06escrow\x12*\n" +
-	"\x06groups\x18F \x01(\v2\x12.steer.GroupUpdateR\x06groups\"[\n" +
+	"\x06groups\x18F \x01(\v2\x12.steer.GroupUpdateR\x06groups\"\xbd\x01\n" +
 	"\rShardDefaults\x12\"\n" +
 	"\x05lease\x18\x01 \x01(\v2\f.steer.LeaseR\x05lease\x12&\n" +
-	"\x0fdevice_max_kbps\x18\x02 \x03(\rR\rdeviceMaxKbps\"\xde\x02\n" +
+	"\x0fdevice_max_kbps\x18\x02 \x03(\rR\rdeviceMaxKbps\x120\n" +
+	"\x14shared_playlist_pops\x18\x03 \x03(\rR\x12sharedPlaylistPops\x12.\n" +
+	"\aladders\x18\x04 \x03(\v2\x14.steer.ChannelLadderR\aladders\".\n" +
+	"\rChannelLadder\x12\x1d\n" +
+	"\n" +
+	"rungs_kbps\x18\x01 \x03(\rR\trungsKbps\"\xde\x02\n" +
 	"\rShardSnapshot\x12!\n" +
 	"\fbatch_number\x18\x01 \x01(\x04R\vbatchNumber\x12$\n" +
 	"\x06leases\x18\x02 \x03(\v2\f.steer.LeaseR\x06leases\x12\x1f\n" +
@@ -974,59 +1041,61 @@ func file_lease_proto_rawDescGZIP() []byte {
 	return file_lease_proto_rawDescData
 }
 
-var file_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_lease_proto_goTypes = []any{
 	(*Lease)(nil),           // 0: steer.Lease
 	(*ShardRecord)(nil),     // 1: steer.ShardRecord
 	(*ShardDefaults)(nil),   // 2: steer.ShardDefaults
-	(*ShardSnapshot)(nil),   // 3: steer.ShardSnapshot
-	(*Nonce)(nil),           // 4: steer.Nonce
-	(*ShardPosition)(nil),   // 5: steer.ShardPosition
-	(*EdgeHeartbeat)(nil),   // 6: steer.EdgeHeartbeat
-	(*StoredPositions)(nil), // 7: steer.StoredPositions
-	(*StoredClocks)(nil),    // 8: steer.StoredClocks
-	(*Batch)(nil),           // 9: steer.Batch
-	(*DispatchHints)(nil),   // 10: steer.DispatchHints
-	(*Explanation)(nil),     // 11: steer.Explanation
-	(*PlanFigures)(nil),     // 12: steer.PlanFigures
-	(*Subscription)(nil),    // 13: steer.Subscription
-	(*Resume)(nil),          // 14: steer.Resume
-	(*Escrow)(nil),          // 15: steer.Escrow
-	(*GroupUpdate)(nil),     // 16: steer.GroupUpdate
-	(*GroupPosition)(nil),   // 17: steer.GroupPosition
+	(*ChannelLadder)(nil),   // 3: steer.ChannelLadder
+	(*ShardSnapshot)(nil),   // 4: steer.ShardSnapshot
+	(*Nonce)(nil),           // 5: steer.Nonce
+	(*ShardPosition)(nil),   // 6: steer.ShardPosition
+	(*EdgeHeartbeat)(nil),   // 7: steer.EdgeHeartbeat
+	(*StoredPositions)(nil), // 8: steer.StoredPositions
+	(*StoredClocks)(nil),    // 9: steer.StoredClocks
+	(*Batch)(nil),           // 10: steer.Batch
+	(*DispatchHints)(nil),   // 11: steer.DispatchHints
+	(*Explanation)(nil),     // 12: steer.Explanation
+	(*PlanFigures)(nil),     // 13: steer.PlanFigures
+	(*Subscription)(nil),    // 14: steer.Subscription
+	(*Resume)(nil),          // 15: steer.Resume
+	(*Escrow)(nil),          // 16: steer.Escrow
+	(*GroupUpdate)(nil),     // 17: steer.GroupUpdate
+	(*GroupPosition)(nil),   // 18: steer.GroupPosition
 }
 var file_lease_proto_depIdxs = []int32{
-	10, // 0: steer.Lease.hints:type_name -> steer.DispatchHints
-	11, // 1: steer.Lease.explanation:type_name -> steer.Explanation
+	11, // 0: steer.Lease.hints:type_name -> steer.DispatchHints
+	12, // 1: steer.Lease.explanation:type_name -> steer.Explanation
 	0,  // 2: steer.ShardRecord.changes:type_name -> steer.Lease
-	12, // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures
-	13, // 4: steer.ShardRecord.subscription:type_name -> steer.Subscription
-	14, // 5: steer.ShardRecord.resume:type_name -> steer.Resume
+	13, // 3: steer.ShardRecord.figures:type_name -> steer.PlanFigures
+	14, // 4: steer.ShardRecord.subscription:type_name -> steer.Subscription
+	15, // 5: steer.ShardRecord.resume:type_name -> steer.Resume
 	2,  // 6: steer.ShardRecord.defaults:type_name -> steer.ShardDefaults
-	15, // 7: steer.ShardRecord.escrow:type_name -> steer.Escrow
-	16, // 8: steer.ShardRecord.groups:type_name -> steer.GroupUpdate
+	16, // 7: steer.ShardRecord.escrow:type_name -> steer.Escrow
+	17, // 8: steer.ShardRecord.groups:type_name -> steer.GroupUpdate
 	0,  // 9: steer.ShardDefaults.lease:type_name -> steer.Lease
-	0,  // 10: steer.ShardSnapshot.leases:type_name -> steer.Lease
-	13, // 11: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
-	2,  // 12: steer.ShardSnapshot.defaults:type_name -> steer.ShardDefaults
-	15, // 13: steer.ShardSnapshot.escrow:type_name -> steer.Escrow
-	16, // 14: steer.ShardSnapshot.groups:type_name -> steer.GroupUpdate
-	4,  // 15: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
-	5,  // 16: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
-	17, // 17: steer.EdgeHeartbeat.groups:type_name -> steer.GroupPosition
-	5,  // 18: steer.StoredPositions.positions:type_name -> steer.ShardPosition
-	8,  // 19: steer.StoredClocks.predecessors:type_name -> steer.StoredClocks
-	5,  // 20: steer.Batch.position:type_name -> steer.ShardPosition
-	4,  // 21: steer.Batch.nonce:type_name -> steer.Nonce
-	0,  // 22: steer.Batch.leases:type_name -> steer.Lease
-	13, // 23: steer.Batch.subscription:type_name -> steer.Subscription
-	12, // 24: steer.Batch.figures:type_name -> steer.PlanFigures
-	16, // 25: steer.Batch.groups:type_name -> steer.GroupUpdate
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	3,  // 10: steer.ShardDefaults.ladders:type_name -> steer.ChannelLadder
+	0,  // 11: steer.ShardSnapshot.leases:type_name -> steer.Lease
+	14, // 12: steer.ShardSnapshot.subscription:type_name -> steer.Subscription
+	2,  // 13: steer.ShardSnapshot.defaults:type_name -> steer.ShardDefaults
+	16, // 14: steer.ShardSnapshot.escrow:type_name -> steer.Escrow
+	17, // 15: steer.ShardSnapshot.groups:type_name -> steer.GroupUpdate
+	5,  // 16: steer.EdgeHeartbeat.nonce:type_name -> steer.Nonce
+	6,  // 17: steer.EdgeHeartbeat.positions:type_name -> steer.ShardPosition
+	18, // 18: steer.EdgeHeartbeat.groups:type_name -> steer.GroupPosition
+	6,  // 19: steer.StoredPositions.positions:type_name -> steer.ShardPosition
+	9,  // 20: steer.StoredClocks.predecessors:type_name -> steer.StoredClocks
+	6,  // 21: steer.Batch.position:type_name -> steer.ShardPosition
+	5,  // 22: steer.Batch.nonce:type_name -> steer.Nonce
+	0,  // 23: steer.Batch.leases:type_name -> steer.Lease
+	14, // 24: steer.Batch.subscription:type_name -> steer.Subscription
+	13, // 25: steer.Batch.figures:type_name -> steer.PlanFigures
+	17, // 26: steer.Batch.groups:type_name -> steer.GroupUpdate
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_lease_proto_init() }
@@ -1044,7 +1113,7 @@ func file_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lease_proto_rawDesc), len(file_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
