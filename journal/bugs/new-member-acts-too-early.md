@@ -11,3 +11,5 @@
 **Tests.** `TestNewEdgeServesOnlyOnceAllEdgesKnowEachOthersClocks`, `TestMembersKnowTheirPredecessorsAfterARestartWithAllPopAgents` and `TestEdgesThatStartWithoutTheFreezeRaiseNoGroup`.
 
 **Cost.** A member answers up to 750 ms later after its start, and not at all until it has reached a pop-agent or a controller. Each answer of a controller to a member's health grows by about 3 bytes for each member of the last 140 s.
+
+**Still open.** An edge that is paused or cut off during another's start misses its clock (`TestFrozenCeilingSurvivesAnEdgeThatMissedItsPeersStart`). No wait of the new edge can cover that. The signed state would have to name a node that has proven its clock, which changes its format.
