@@ -41,7 +41,7 @@ func (f *LogFormat) HasQuoting() bool {
 var builtInLogFormats = []LogFormat{
 	{Name: DefaultLogFormatName, Fields: map[string]string{
 		"time": "time", "token": "token", "url": "path", "cmcd": "cmcd", "pop": "pop", "status": "status", "bytes": "bytes", "kbps": "kbps", "refusal": "refusal",
-		"request_id": "request_id",
+		"request_id": "request_id", "host": "host",
 	}},
 	{
 		Name: "nginx", Separator: " ",

@@ -3,16 +3,23 @@
 package signing
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/edge/httpapi/cdnlog"
 	"kiwara.example/steer/internal/lab/launcher/launchertest"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/playlists"
 )
 
@@ -70,6 +77,12 @@ func TestCachesFollowALiveOrigin(t *testing.T) {
 		if status, _ := c.get("/" + strings.Repeat("x", 8200) + prefix + "/sport/all.ts"); status != http.StatusRequestURITooLong {
 			t.Errorf("cache %d: a path that the log would cut got status %d, expected 414", index, status)
 		}
+		if index == 1 {
+			launchertest.WaitUntil(t, "Varnish has logged each range with its token", func() bool {
+				c.get(prefix + "/sport/1.m4s")
+				return len(regexp.MustCompile(`(?m)^.*"GET http://\S+/s/\S+/all.ts .*" 206 `).FindAll(c.readVarnishLog(), -1)) == 14
+			})
+		}
 		launchertest.WaitUntil(t, "the playlist has changed", func() bool {
 			_, body := c.get(prefix + "/sport/1.m3u8")
 			return body == content[:15]
@@ -87,14 +100,14 @@ isps: [other]
 device_classes: [{name: tv, max_kbps: 8000}]
 pops:
   - {name: alpha-east, provider: alpha, region: east, base_url: "http://alpha.localhost:%s/", capacity_kbps: 1000000, headroom: 1000}
-  - {name: alpha-west, provider: alpha, region: west, base_url: "http://alpha.localhost:%[2]s/", capacity_kbps: 1000000, headroom: 1000}
+  - {name: alpha-west-with-a-name-that-exceeds-a-hash-bucket-of-nginx, provider: alpha, region: west, base_url: "http://alpha.localhost:%[2]s/", capacity_kbps: 1000000, headroom: 1000}
 replica_count: 1
 nodes:
   - {name: edge-1, role: edge, regions: [east, west]}
   - {name: ledger-1, role: ledger}
   - {name: controller-1, role: controller}
   - {name: aggregator-1, role: aggregator}
-  - {name: agent-1, role: pop-agent, pops: [alpha-east, alpha-west]}
+  - {name: agent-1, role: pop-agent, pops: [alpha-east, alpha-west-with-a-name-that-exceeds-a-hash-bucket-of-nginx]}
 `
 
 // startPlaylistOrigin echoes name and the path. It fails with the status that follows name in the path.
@@ -116,14 +129,22 @@ func TestSharedHostGetsEachRegionsPlaylistsFromTheFirstOriginThatAnswers(t *test
 	const token = "/s/0123456789abcdefState"
 	for index, c := range s.startCaches() {
 		c.expectBody(token+".g0-0-0-0/1.m3u8", "edge /v1/playlists/alpha-east/g0-0-0-0/1.m3u8")
-		c.expectBody(token+".g1-1-0-0/1.m3u8", "edge /v1/playlists/alpha-west/g1-1-0-0/1.m3u8")
-		c.expectBody(token+".g1-1-0-0/edge503.m3u8", "standby /v1/playlists/alpha-west/g1-1-0-0/edge503.m3u8")
+		c.expectBody(token+".g1-1-0-0/1.m3u8", "edge /v1/playlists/alpha-west-with-a-name-that-exceeds-a-hash-bucket-of-nginx/g1-1-0-0/1.m3u8")
+		c.expectBody(token+".g1-1-0-0/edge503.m3u8", "standby /v1/playlists/alpha-west-with-a-name-that-exceeds-a-hash-bucket-of-nginx/g1-1-0-0/edge503.m3u8")
 		c.expectBody(token+".g1-1-0-0/edge503standby502.m3u8?_HLS_msn=7", "packager /edge503standby502.m3u87")
 		if status, _ := c.get(fmt.Sprintf("%s.g1-1-0-0/edge503standby%d.m3u8", token, playlists.RetryStatus)); status != playlists.RetryStatus {
 			t.Errorf("cache %d: status %d, expected the standby's %d", index, status, playlists.RetryStatus)
 		}
 	}
+	log, err := os.ReadFile(filepath.Join(s.cdns[0].directory, "steer-alpha-east.jsonl"))
+	require.NoError(t, err)
+	format, _ := s.deployment.FindLogFormat(config.DefaultLogFormatName)
+	var request cdnlog.Request
+	require.NoError(t, cdnlog.NewParser(format).ParseLine(bytes.Split(log, []byte("\n"))[1], &request))
+	if expected := "alpha.localhost:" + s.cdns[0].getPort(); string(request.Host) != expected || len(request.Pop) > 0 {
+		t.Errorf("an edge reads the host %q and the PoP %q from the log, expected only the host %s", request.Host, request.Pop, expected)
+	}
 	function := s.newCDN("alpha")
 	function.startCloudFrontFunction()
-	function.expectBody(token+".g1-1-0-0/1.m3u8", "/root/v1/playlists/alpha-west/g1-1-0-0/1.m3u8")
+	function.expectBody(token+".g1-1-0-0/1.m3u8", "/root/v1/playlists/alpha-west-with-a-name-that-exceeds-a-hash-bucket-of-nginx/g1-1-0-0/1.m3u8")
 }
