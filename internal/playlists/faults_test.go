@@ -170,7 +170,7 @@ func TestLastingFailureOfThePackagerIsReported(t *testing.T) {
 	for path, c := range map[string]struct {
 		status  int
 		problem string
-	}{highPath: {http.StatusBadGateway, "index.m3u8: 503"}, lowPath: {http.StatusOK, lowPath + " is unreadable"}} {
+	}{highPath: {http.StatusInternalServerError, "index.m3u8: 503"}, lowPath: {http.StatusOK, lowPath + " is unreadable"}} {
 		runLiveFixture(t, func(t *testing.T, f *liveFixture) {
 			f.limitFromNow(0)
 			f.expectCeiling(10 * time.Second)
@@ -182,6 +182,34 @@ func TestLastingFailureOfThePackagerIsReported(t *testing.T) {
 			f.expectProblem(c.problem)
 		})
 	}
+}
+
+func TestHungRenditionIsReplacedWithoutAnError(t *testing.T) {
+	runLiveFixture(t, func(t *testing.T, f *liveFixture) {
+		f.limitFromNow(0)
+		f.expectCeiling(20 * time.Second)
+		f.files.Store(lowPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			time.Sleep(readTimeout)
+			writer.WriteHeader(http.StatusGatewayTimeout)
+		}))
+		f.expectPlayback(20 * time.Second)
+		f.expectProblem(lowPath + " is unreadable")
+	})
+}
+
+func TestNewServerListsTheSameURIsAfterTheDatesStepBack(t *testing.T) {
+	runLiveFixture(t, func(_ *testing.T, f *liveFixture) {
+		f.formatDate = func(sequence int, date time.Time, _ bool) string {
+			if sequence >= 33 {
+				date = date.Add(-20 * time.Second)
+			}
+			return date.Format(time.RFC3339Nano)
+		}
+		f.limitFromNow(0)
+		f.expectPlayback(10 * time.Second)
+		f.restartServer()
+		f.expectPlayback(time.Second)
+	})
 }
 
 func TestCeilingAppliesToUnusualDates(t *testing.T) {

@@ -15,6 +15,9 @@ const (
 	readTimeout = 4 * time.Second
 	// maxVersionAge is the time for which the last good version of a playlist replaces one that is late or unreadable.
 	maxVersionAge = 4 * time.Second
+	// failureTimeout is the time for which a file may fail or hang before another rendition replaces it. A file in use has then been tried
+	// for that long by the time that its version is too old.
+	failureTimeout = 2500 * time.Millisecond
 	// A file is read every refreshInterval for refreshDuration after a request, so that the next request finds a recent version.
 	refreshInterval = time.Second
 	refreshDuration = 15 * time.Second
@@ -37,8 +40,13 @@ type fileVersion struct {
 	text           string
 	err            error
 	textAt, readAt time.Time
-	// failingSince is the end of the first read after textAt, if err is not nil.
-	failingSince time.Time
+	// awaitedSince is the start of the first download after textAt, or zero.
+	awaitedSince time.Time
+}
+
+// isFailing reports whether no download has succeeded for failureTimeout.
+func (v *fileVersion) isFailing() bool {
+	return !v.awaitedSince.IsZero() && time.Since(v.awaitedSince) >= failureTimeout
 }
 
 func (v *fileVersion) isRecent() bool { return time.Since(v.textAt) <= maxVersionAge }
@@ -72,6 +80,9 @@ func (f *remoteFile) startDownload(source fileSource) {
 	if f.timer != nil {
 		f.timer.Stop()
 	}
+	if f.version.awaitedSince.IsZero() {
+		f.version.awaitedSince = time.Now()
+	}
 	f.downloaded = make(chan struct{})
 	go f.runDownload(source)
 }
@@ -82,9 +93,7 @@ func (f *remoteFile) runDownload(source fileSource) {
 	defer f.mutex.Unlock()
 	now := time.Now()
 	if err == nil {
-		f.version.text, f.version.textAt = text, now
-	} else if f.version.err == nil {
-		f.version.failingSince = now
+		f.version = fileVersion{text: text, textAt: now}
 	}
 	f.version.err, f.version.readAt = err, now
 	close(f.downloaded)
@@ -98,13 +107,14 @@ func (f *remoteFile) runDownload(source fileSource) {
 	}
 }
 
-// read returns the newest version. It waits for a download until deadline, or only until recentDeadline if there is a recent version.
+// read returns the newest version. It waits for a download until deadline, or only until recentDeadline if there is a recent version or
+// the file is failing.
 func (f *remoteFile) read(source fileSource, recentDeadline, deadline time.Time) fileVersion {
 	version, downloaded := f.startRead(source)
 	if downloaded == nil {
 		return version
 	}
-	if version.isRecent() {
+	if version.isRecent() || version.isFailing() {
 		deadline = recentDeadline
 	}
 	if !time.Now().Before(deadline) {

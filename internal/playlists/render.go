@@ -29,8 +29,6 @@ const (
 	recentTimeout = 400 * time.Millisecond
 	// maxDelayedSegmentCount is the number of new segments that a playlist may omit while it waits for the packager.
 	maxDelayedSegmentCount = 2
-	// failureTimeout is the time for which a lower rendition that has not been read yet may fail before another replaces it.
-	failureTimeout = 2 * time.Second
 )
 
 // blockingReload is the attribute by which a packager offers to delay a response until its next segment. A shared playlist does not.
@@ -223,7 +221,7 @@ func (r *rendering) dateSegments(playlist *hls.MediaPlaylist, index *segmentInde
 	if lead > maxDateLead {
 		return nil, fmt.Errorf("the newest segment of %s is dated %.1f s ahead; %s", r.path, lead.Seconds(), advice)
 	}
-	records, hasGrown := index.listRecords(playlist, ends)
+	records, hasGrown := index.listRecords(playlist, ends, r.schedule.Now.Time().Add(-r.topology.Deployment.SharedPlaylists.PublicationDelay))
 	if hasGrown && -lead > maxDateLag && !playlist.HasEnded() {
 		r.reportExcess(fmt.Sprintf("the newest segment of %s is dated %.0f s ago, so each ceiling applies that much later; %s", r.path, -lead.Seconds(), advice))
 	}
@@ -303,7 +301,7 @@ func (r *rendering) readLowerPlaylists(requested *hls.MediaPlaylist, ceilingsKbp
 func (r *rendering) readLowerPlaylist(path string) lowerPlaylist {
 	version := r.readPlaylist(path)
 	lower := lowerPlaylist{isOutdated: !version.isRecent()}
-	lower.isPending = lower.isOutdated && (version.err == nil || time.Since(version.failingSince) < failureTimeout)
+	lower.isPending = lower.isOutdated && !version.isFailing()
 	lower.playlist, _ = hls.ParseMediaPlaylist(path, version.text)
 	return lower
 }

@@ -51,16 +51,16 @@ type sizeQueue struct {
 
 type segmentRecord struct {
 	uri string
-	// datedEnd is the end of the segment by its date. end is no later than that of the next segment, in case a clock was corrected.
+	// datedEnd is the end of the segment by its date. If that was in the future, as after the correction of a clock, end is no later than the next segment's.
 	datedEnd, end time.Time
 	// sizeRead is nil before the request for byteCount, and is closed after it. byteCount is not positive if the packager states no length.
 	sizeRead  chan struct{}
 	byteCount int64
 }
 
-// listRecords returns the record of each segment of playlist, whose end times are ends. hasGrown means that the last one is new to an index
-// that was not empty.
-func (x *segmentIndex) listRecords(playlist *hls.MediaPlaylist, ends []time.Time) (records []*segmentRecord, hasGrown bool) {
+// listRecords returns the record of each segment of playlist, whose end times are ends. One that is published now ends at presentEnd.
+// hasGrown means that the last one is new to an index that was not empty.
+func (x *segmentIndex) listRecords(playlist *hls.MediaPlaylist, ends []time.Time, presentEnd time.Time) (records []*segmentRecord, hasGrown bool) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	hasGrown = x.bySequence != nil && x.bySequence[playlist.GetEndSequence()-1] == nil
@@ -76,7 +76,7 @@ func (x *segmentIndex) listRecords(playlist *hls.MediaPlaylist, ends []time.Time
 		record := x.bySequence[sequence]
 		if record == nil || record.uri != uri || record.datedEnd.Sub(end).Abs() > maxDateError {
 			record = &segmentRecord{uri: strings.Clone(uri), datedEnd: end, end: end}
-			if index+1 < len(records) && records[index+1].end.Before(end) {
+			if end.After(presentEnd) && index+1 < len(records) && records[index+1].end.Before(end) {
 				record.end = records[index+1].end
 			}
 			x.bySequence[sequence] = record

@@ -105,7 +105,8 @@ func (s *Server) refuseRequest(writer http.ResponseWriter, err error) {
 	if !errors.Is(err, errNotInStreamMap) {
 		s.recordProblem("serves no shared playlist, so the CDN takes it from its next origin: " + err.Error())
 	}
-	status := http.StatusBadGateway
+	// After a 502, nginx would stop asking this edge for any playlist.
+	status := http.StatusInternalServerError
 	switch isReading := errors.Is(err, errReading); {
 	case isReading && s.source == SourceStandby:
 		status = RetryStatus

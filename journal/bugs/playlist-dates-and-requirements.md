@@ -4,7 +4,7 @@ Found by a model-run test of packagers, CDNs and platforms.
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| After a correction of the packager's clock, 0 of 30 segments were listed. | The playlist ended at the first future date. | A segment counts as published no later than the next one. |
+| After a correction of the packager's clock, 0 of 30 segments were listed. | The playlist ended at the first future date. | A segment with a future date counts as published with the next one. A first version did so at any step back of the dates, and an independent test showed that a standby then changed URLs. |
 | Dates without a zone gave no ceiling. | They did not parse. | They are in UTC. |
 | Dates 5 h behind gave no ceiling and no finding. | Only a lead was checked. | A new segment that is dated over a minute ago is reported. |
 | With one date in whole seconds, 3 to 5 URLs changed over 9 decisions. | Times were computed anew at each reload. | A server keeps each segment's first time. |
