@@ -86,8 +86,7 @@ func checkAccounts(r *record) (v verdict) {
 	if len(r.BudgetSamples) == 0 {
 		v.addViolation("no status had a current budget")
 	}
-	v.summary = fmt.Sprintf("%d samples; spent up to %.4f of the cap below the bill (limit %g); %s",
-		len(r.BudgetSamples), highestUndercount, maxUndercount, checkCommitted(r).summary)
+	v.summary = fmt.Sprintf("%d samples; spent up to %.4f of the cap below the bill (limit %g)", len(r.BudgetSamples), highestUndercount, maxUndercount)
 	return v
 }
 
@@ -111,7 +110,7 @@ func checkCommitted(r *record) (v verdict) {
 			v.addViolation("%.4f of the cap is committed in %+v", ratio, s)
 		}
 	}
-	v.summary = fmt.Sprintf("committed up to %.4f of the cap", highestRatio)
+	v.summary = fmt.Sprintf("committed up to %.4f of the cap (limit %g)", highestRatio, maxRatio)
 	return v
 }
 

@@ -117,7 +117,7 @@ func TestBlackoutAndRestoreUnderWrongClocks(t *testing.T) {
 		})
 		sleepFor(ctx, maxRestoreRecoveryMs)
 	}})
-	runChecks(t, r, "arrivals", "budget", "commitments", "committed", "continuity", "durability", "fencing", "freshness", "gates", "overrides", "restore")
+	runChecks(t, r, "arrivals", "budget", "commitments", "continuity", "durability", "fencing", "freshness", "gates", "overrides", "restore")
 }
 
 // The window is hourly, so that the money is not gone in any of the three faults.
@@ -146,7 +146,7 @@ func TestCeilingsHoldWithoutTelemetryQuorumOrLedger(t *testing.T) {
 			r.recordPeriod("isolated ledgers", func() { sleepFor(ctx, 45_000) }, &w.record.Holds, &w.record.Unconfirmed)
 		})
 	}})
-	runChecks(t, r, "arrivals", "committed", "durability", "fencing", "freshness", "gates", "holds", "overrides")
+	runChecks(t, r, "arrivals", "durability", "fencing", "freshness", "gates", "holds", "overrides")
 }
 
 // Short sessions of players without the module leave unannounced, on PoPs without a gate whose URLs last for hours.
@@ -169,7 +169,7 @@ func TestStockPlayersComeAndGoWithoutGates(t *testing.T) {
 		}
 		r.sleepUntil(ctx, windowMs+5000)
 	}})
-	runChecks(t, r, "budget", "committed", "durability", "fencing", "joins", "overrides")
+	runChecks(t, r, "budget", "durability", "fencing", "joins", "overrides")
 }
 
 // The ledgers stop within seconds of the first meter reading, and miss two window boundaries.

@@ -81,7 +81,7 @@ func TestPromisesHoldOnRealProcessesUnderFaults(t *testing.T) {
 
 func runChecks(t *testing.T, r *record, names ...string) {
 	t.Logf("%d steering exchanges and %d downloads in %d s", len(r.Exchanges), len(r.Downloads), r.EndMs/1000)
-	names = append(slices.Clone(names), "accounts")
+	names = append(slices.Clone(names), "accounts", "committed")
 	if len(r.Unconfirmed) > 0 {
 		names = append(names, "unconfirmed")
 	}
