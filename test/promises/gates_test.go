@@ -111,7 +111,7 @@ func (w *world) askGate(ctx context.Context, client *http.Client, pop int, token
 			return gateAnswer{served: requested, status: http.StatusBadRequest}
 		}
 		request.Header.Set("Steer-Hold", "redirect")
-		response, err := client.Do(request)
+		response, err := client.Do(request) //nolint:bodyclose // discardBody closes it, here or in the caller.
 		if err != nil {
 			return gateAnswer{served: requested, status: http.StatusBadGateway}
 		}
