@@ -11,7 +11,7 @@
 Beyond 8,192 lines in a window, those times come from a sample. Its noise alone let the bill reach 101% in the test. So a reading then covers at least a sixteenth of the window so far, and adds two standard deviations.
 That affects only the measured audience. The spend still counts the lines.
 
-**Test.** `TestLogWhoseDelaysVaryAdmitsNoPassivePlayersBeyondTheCap`: the bill was 118% with an exact and with a sampled log, and is now 98% and 96%.
+**Test.** `TestLogWhoseDelaysVaryAdmitsNoPassivePlayersBeyondTheCap`: the bill was 118% with an exact and with a sampled log, and is now 98% and 96%. On real processes it is 96%.
 
 **Cost.** With a sampled log, passive players are measured too high: by calculation, up to about 9% for a steady audience late in a window. Refunds follow up to 4 minutes later in an hourly one.
 Exact sums by time, from the edges, would remove both.
