@@ -29,10 +29,13 @@ func ConvertGridPositionToKbps(position float64) float64 {
 	return gridMinKbps * math.Exp2(position/gridPointsPerOctave)
 }
 
-// FindGridPosition returns the fractional grid index of kbps, clamped to the grid.
-func FindGridPosition(kbps float64) float64 {
-	return min(gridPointsPerOctave*math.Log2(max(kbps, gridMinKbps)/gridMinKbps), GridSize-1)
+// ConvertKbpsToGridPosition returns the fractional grid index of kbps, which may be beyond the grid's end.
+func ConvertKbpsToGridPosition(kbps float64) float64 {
+	return gridPointsPerOctave * math.Log2(max(kbps, gridMinKbps)/gridMinKbps)
 }
+
+// FindGridPosition returns the fractional grid index of kbps, clamped to the grid.
+func FindGridPosition(kbps float64) float64 { return min(ConvertKbpsToGridPosition(kbps), GridSize-1) }
 
 // SplitOnGrid returns the grid point below kbps, and the share of a unit weight that the next point must get so that
 // the weighted mean of the two points is kbps. It clamps kbps to the grid.

@@ -40,15 +40,16 @@ func (s *shardState) buildSpendBid() *message.SpendBid {
 	tiers := s.listPriceTiers()
 	sizeFactors := s.sizes.listQuantiles()
 	weight := s.viewerCount * (1 + s.topology.GetMainChannel().Encoding.OverheadRatio) / float64(len(sizeFactors))
-	last := int(math.Ceil(topology.FindGridPosition(max(tiers[len(tiers)-1].priceRatio, 2) * s.topKbps)))
+	// A target is a bitrate at the lowest price of any region, so the one that pays for the top rung here may be beyond the grid.
+	last := int(math.Ceil(topology.ConvertKbpsToGridPosition(max(tiers[len(tiers)-1].priceRatio, 2) * s.topKbps)))
 	var spendKbps float64
 	for point := int(topology.FindGridPosition(s.lowestKbps)); point <= last; point++ {
-		meanKbps := s.sumFeeKbps()
+		targetKbps, meanKbps := topology.ConvertGridPositionToKbps(float64(point)), s.sumFeeKbps()
 		for _, sizeFactor := range sizeFactors {
-			meanKbps += weight * s.predictSpend(tiers, topology.GetGridKbps(point), sizeFactor)
+			meanKbps += weight * s.predictSpend(tiers, targetKbps, sizeFactor)
 		}
 		spendKbps = max(spendKbps, meanKbps)
-		bid.TargetsKbps = append(bid.TargetsKbps, topology.GetGridKbps(point))
+		bid.TargetsKbps = append(bid.TargetsKbps, targetKbps)
 		bid.SpendKbps = append(bid.SpendKbps, spendKbps)
 	}
 	predictNominalSpend := func(sizeFactor float64) float64 { return s.predictSpend(tiers, s.targetKbps, sizeFactor) / sizeFactor }

@@ -7,6 +7,7 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/policy"
+	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/message"
 )
 
@@ -49,5 +50,17 @@ func TestBidFollowsTheTargetWhileViewersAreOnThePremiumTier(t *testing.T) {
 	output, _ := h.plan(3)
 	if ratio := findSpend(output.SpendBid, 10_000) / findSpend(output.SpendBid, 5000); ratio < 1.4 {
 		t.Errorf("twice the target costs %.2f times as much, expected at least 1.4", ratio)
+	}
+}
+
+func TestBidReachesTheTargetThatPaysForTheTopRungBesideAFarCheaperPop(t *testing.T) {
+	const priceRatio = 80
+	deployment := roletest.NewDeployment()
+	deployment.Providers[1].PricePerGB /= priceRatio
+	h := newHarness(t, deployment, 0)
+	h.audiences = []audience{{cableTV, alpha, 100, 15_000, 0}}
+	output, _ := h.plan(3)
+	if highest, expected := slices.Max(output.SpendBid.TargetsKbps), priceRatio*float64(h.topology.TopKbps); highest < expected {
+		t.Errorf("the highest target is %.0f kbit/s, expected at least %.0f", highest, expected)
 	}
 }

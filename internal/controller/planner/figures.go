@@ -27,7 +27,7 @@ func roundToUint32(value float64) uint32 {
 }
 
 func (s *shardState) buildFigures() *message.PlanFigures {
-	figures := &message.PlanFigures{LevelKbps: uint32(s.TargetKbps)}
+	figures := &message.PlanFigures{LevelKbps: uint32(min(s.TargetKbps, math.MaxUint32))}
 	for _, device := range s.topology.Deployment.DeviceClasses {
 		figures.DeviceMaxKbps = append(figures.DeviceMaxKbps, uint32(device.MaxKbps))
 	}
