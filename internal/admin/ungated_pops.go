@@ -20,7 +20,7 @@ func (s *server) checkRaisedFloors(ctx context.Context, next *settings.Settings)
 		return !errors.Is(err, ledger.ErrUncountedAudience)
 	})
 	if err != nil {
-		return huma.Error422UnprocessableEntity("nothing was changed, because the change raises the cost of playing without an edge, and " + err.Error())
+		return huma.Error422UnprocessableEntity("nothing was changed, because the change raises what the audience costs in a budget window, and " + err.Error())
 	}
 	return nil
 }

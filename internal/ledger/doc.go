@@ -77,7 +77,10 @@
 // Floors and manifests are reserved for the audience as a whole. A joiner takes a seat, which is its floor or its
 // manifest's top. A floor is priced at the region's costliest standard PoP, so any of those can be a fallback. A
 // premium PoP is bought at the move. Spare seats let the audience double and replace 330 s of departures, if a quarter
-// of the remaining cap pays for that.
+// of the remaining cap pays for that. A slice's last step has no end, so a shard without the ledger sells it as seats.
+//
+// Joiners may have taken the seats of an unreachable edge or shard. So those count as spend, and become silent floors
+// when they expire.
 //
 // Silent floors count, up to their PoP's peak, until its meter shows that they have left or budget.media_url_lifetime
 // has passed. A paused player keeps its seat for 20 min, or two windows if that is less. That time falls to 17 s (140 s
@@ -102,7 +105,7 @@
 // # The order of allocation
 //
 // Each second the ledger divides the free money in this order: waiting joiners, the next ceilings, spare seats, a
-// quarter of the ceilings for a whole outage of the ledger, the reduced steps, the rest of that outage, and raises. A
-// shard commits each sale before it replies. An edge buys from any shard, holds 75 s of its ceilings, and stores no
-// money.
+// quarter of the ceilings for a whole outage of the ledger, the reduced steps, the rest of that outage, the standing
+// rate, and raises. A shard commits each sale before it replies. An edge buys from any shard, holds 75 s of its
+// ceilings, and stores no money.
 package ledger

@@ -37,10 +37,7 @@ func newFloorLimitedWorld(t *testing.T) *world {
 func newSlowRegionWorld(t *testing.T) *world {
 	options := newUngatedOptions(player.Module, 10, 3720)
 	options.window = 3 * time.Minute
-	options.edit = func(d *config.Deployment) {
-		d.Regions = append(d.Regions, d.Regions[0])
-		d.Regions[1].Name, d.Pops[roletest.BravoPop].Region, d.Nodes[1].Regions = "south", "south", []string{"south"}
-	}
+	options.edit = moveBravoToOwnRegion
 	w := newWorld(t, options)
 	w.propose = func(v *viewer) (topology.PopID, int) { return topology.PopID(v.edgeIndex), 0 }
 	w.runUntil(300)

@@ -124,5 +124,5 @@ func TestBitrateRecoversFromEdgeFaultsWithAnUnmeteredPop(t *testing.T) {
 	partitionEdge(220, 226)
 	w.runUntil(360)
 	w.requireWithinCap()
-	require.ExpectedFailure(t, "edge_faults_with_unmetered_pop", `30 s is \d{3}\.`, checkRange("bitrate of the last 30 s", w.computeMeanKbps(330, 360), 1000, topKbps))
+	requireWithin(t, "bitrate of the last 30 s", w.computeMeanKbps(330, 360), 1000, topKbps)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 )
@@ -45,12 +44,6 @@ func TestJoinersOfACutOffEdgeReleaseNoFloorsOfPausedPlayers(t *testing.T) {
 	t.Parallel()
 	requireWithin(t, "spend ratio without a partition", computeSpendRatioAfterPause(t, false, false, 0), 0.9, 1)
 	requireWithin(t, "spend ratio after a partition", computeSpendRatioAfterPause(t, true, false, 0), 0.9, 1)
-	for name, spendRatio := range map[string]float64{
-		"spend ratio after a kill":                         computeSpendRatioAfterPause(t, true, true, 0),
-		"spend ratio after a partition with other joiners": computeSpendRatioAfterPause(t, true, false, 60),
-	} {
-		// The edge admits 66 joiners.
-		requireWithin(t, name, spendRatio, 0.9, 1+66.0/500)
-		require.ExpectedFailure(t, "late_arrivals_release_paused_floors", `spend ratio .* is 1\.`, checkRange(name, spendRatio, 0, 1))
-	}
+	requireWithin(t, "spend ratio after a kill", computeSpendRatioAfterPause(t, true, true, 0), 0.9, 1)
+	requireWithin(t, "spend ratio after a partition with other joiners", computeSpendRatioAfterPause(t, true, false, 60), 0.9, 1)
 }

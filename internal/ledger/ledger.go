@@ -283,6 +283,7 @@ func (l *Ledger) Flush(now clock.Millis) error {
 	if leader := l.leadership; leader != nil && leader.round != nil && leader.round.AtMs == int64(l.state.roundAt) {
 		if leader.round.Meter != nil {
 			leader.meter.markCommitted()
+			leader.unsummarized.Reset()
 		}
 		leader.round = nil
 		l.sendReplies(now)
@@ -295,7 +296,7 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 	replies := make([]*message.SliceReply, len(l.leadership.shards))
 	for index := range replies {
 		if request := l.leadership.shards[index].findRecentRequest(now); request != nil {
-			replies[index] = &message.SliceReply{Shard: request.Shard, ArrivalsSequence: request.Arrivals.GetSequence(), Terms: l.leadership.terms}
+			replies[index] = &message.SliceReply{Shard: request.Shard, ArrivalsSequence: l.leadership.shards[index].countedSequence, Terms: l.leadership.terms}
 		}
 	}
 	for _, a := range l.state.accounts {

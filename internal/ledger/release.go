@@ -9,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -54,7 +55,11 @@ func (m *meter) isWorstCase() bool { return m.model.Topology.Deployment.Budget.R
 // to move its sessions to any PoP. peakRate is the recent peak of the floors that report.
 func (m *meter) countSilences(now clock.Millis, reported *message.Audience, arrivals *message.ArrivalSums, lengths silentLengths, peakRate int64, isEdgeMissing bool) {
 	newEntry := func(popNumber uint32, rate int64, length clock.Millis) *message.SilentFloors {
-		return &message.SilentFloors{Rate: rate, PopNumber: popNumber, SilentAtMs: int64(m.checkpoint), UntilMs: int64(numeric.RoundUp(now+length, findEntryStep(length)))}
+		entry := &message.SilentFloors{Rate: rate, PopNumber: popNumber, SilentAtMs: int64(m.checkpoint), UntilMs: int64(numeric.RoundUp(now+length, findEntryStep(length)))}
+		if popNumber != 0 {
+			entry.RegionNumber = uint32(m.model.Topology.Pops[popNumber-1].Region) + 1
+		}
+		return entry
 	}
 	addFloors := func(id int, rate int64, mayHaveMoved bool) {
 		gatedRate := int64(getGatedShare(reported) * float64(rate))
@@ -63,25 +68,34 @@ func (m *meter) countSilences(now clock.Millis, reported *message.Audience, arri
 			m.floors.add(entry)
 		}
 	}
+	// The first reports of joiners can precede their arrivals, and have then replaced the floors of paused players.
+	restoreReturns := func(popNumber uint32, rate int64) (restoredRate int64) {
+		restored := newEntry(popNumber, m.floors.takeReturns(rate), 0)
+		restored.UntilMs, restored.MayHaveMoved = m.floors.returnedUntilMs, popNumber == 0
+		m.floors.add(restored)
+		return restored.Rate
+	}
+	restoreReturns(0, arrivals.ReplacedSeatRate)
+	for _, e := range m.floors.entries {
+		if e.IsJoiner && clock.Millis(e.SilentAtMs) < m.checkpoint-duplicateLength {
+			e.Rate -= restoreReturns(e.PopNumber, e.Rate)
+		}
+	}
 	// The arrivals without a PoP are the seats of edges that have been unreachable since they bought them.
 	unplaced := newEntry(0, arrivals.FloorRate, lengths.joiner)
 	for _, arrived := range arrivals.Pops {
 		if id := int(arrived.Pop); id < len(m.pops) {
-			// Arrivals can follow their first reports, which have then replaced the floors of paused players.
-			lateRate := m.floors.takeReturns(arrived.FloorRate)
-			for _, joiners := range []*message.SilentFloors{
-				newEntry(getPopNumber(id), arrived.FloorRate-lateRate, lengths.joiner), newEntry(getPopNumber(id), lateRate, lengths.gated),
-			} {
-				joiners.IsJoiner = true
-				m.floors.add(joiners)
-			}
+			joiners := newEntry(getPopNumber(id), arrived.FloorRate, lengths.joiner)
+			joiners.IsJoiner = true
+			m.floors.add(joiners)
 			unplaced.Rate -= arrived.FloorRate
 			addFloors(id, arrived.DepartedRate, false)
 			m.floors.pops[id].activeRate -= arrived.DepartedRate
 		}
 	}
-	unplaced.MayHaveMoved = true
+	unplaced.MayHaveMoved, unplaced.IsJoiner = true, true
 	m.floors.add(unplaced)
+	m.refundSeats(arrivals.UnusedSeatRate)
 
 	floorRates, manifestRates := make([]int64, len(m.pops)), make([]int64, len(m.pops))
 	for _, use := range reported.Pops {
@@ -90,14 +104,29 @@ func (m *meter) countSilences(now clock.Millis, reported *message.Audience, arri
 		}
 	}
 	m.floors.followReports(m.checkpoint, floorRates, reported.PassiveFloorRate, peakRate, m.isWorstCase(), func(id int, rate int64) { addFloors(id, rate, isEdgeMissing) })
-	isPrompt := func(e *message.SilentFloors) bool {
-		return m.pops[e.PopNumber-1].getMeteredAt() >= m.checkpoint-ratePeriod
+	addToUnseenFalls := func(sign float64) {
+		for _, e := range m.manifests.entries {
+			if pop := &m.pops[e.PopNumber-1]; pop.getMeteredAt() >= m.checkpoint-ratePeriod {
+				pop.usage.unseenFall += sign * float64(e.Rate)
+			}
+		}
 	}
-	m.unseenFall -= float64(m.manifests.sumRates(isPrompt))
+	addToUnseenFalls(-1)
 	m.manifests.followReports(m.checkpoint, manifestRates, 0, math.MaxInt64, false, m.addSilentManifests)
-	m.unseenFall += float64(m.manifests.sumRates(isPrompt))
+	addToUnseenFalls(1)
 	m.floors.compact(now)
 	m.manifests.compact(now)
+}
+
+// refundSeats takes up to rate from the seats that have recently expired at unreachable edges, and from their charges.
+func (m *meter) refundSeats(rate int64) {
+	for _, e := range slices.Backward(m.floors.entries) {
+		if silentAt := clock.Millis(e.SilentAtMs); rate > 0 && isUnplaced(e) && silentAt >= m.checkpoint-m.model.ReducedLength {
+			refundedRate := min(rate, e.Rate)
+			e.Rate, rate = e.Rate-refundedRate, rate-refundedRate
+			m.unattributed.subtractRate(money.Rate(refundedRate), silentAt-spending.PoolLength+spending.MaxRequestAge)
+		}
+	}
 }
 
 func (m *meter) addSilentManifests(id int, rate int64) {
@@ -160,7 +189,7 @@ func (m *meter) releaseSilences(now clock.Millis, lengths silentLengths, shownRa
 	}
 	for _, e := range slices.Backward(m.floors.entries) {
 		if isMeasured(e) {
-			e.SilentAtMs, e.PopNumber, e.MayHaveMoved, e.IsJoiner = 0, 0, false, false
+			e.SilentAtMs, e.PopNumber, e.IsJoiner = 0, 0, false
 		}
 		switch hasEnded := clock.Millis(e.UntilMs) <= now; {
 		case e.SilentAtMs == 0 && hasEnded:
@@ -174,15 +203,41 @@ func (m *meter) releaseSilences(now clock.Millis, lengths silentLengths, shownRa
 	m.manifests.compact(now)
 }
 
+// isUnplaced reports whether e may be on any PoP, and the meters have not measured it.
+func isUnplaced(e *message.SilentFloors) bool { return e.PopNumber == 0 && e.SilentAtMs != 0 }
+
+// sumUnplacedFloors returns the floors that no PoP's charges include. No reading releases them if a PoP has never had a meter, so those
+// that cannot resume then count only up to peakRate.
+func (m *meter) sumUnplacedFloors(peakRate int64) money.Rate {
+	rate := m.floors.sumRates(isUnplaced)
+	if !m.isWorstCase() && m.findEarliest(func(id int) clock.Millis { return m.pops[id].getReadAt() }) == 0 {
+		rate -= max(0, m.floors.sumRates(func(e *message.SilentFloors) bool { return isUnplaced(e) && e.UntilMs == 0 })-peakRate)
+	}
+	return money.Rate(rate)
+}
+
+// computeUnplacedCharge returns the part of sumUnplacedFloors that counts as spend. An edge without fresh leases admits nobody to a
+// premium PoP while a standard one works, so the meter of a premium PoP without sessions does not prolong that.
+func (m *meter) computeUnplacedCharge(peakRate int64) money.Rate {
+	readUntil := m.findEarliest(func(id int) clock.Millis {
+		if m.model.Topology.Pops[id].Premium && m.floors.pops[id].peakRate == 0 && m.pops[id].usage.soldRate == 0 {
+			return spending.Forever
+		}
+		return m.pops[id].getReadAt() - measuringLength
+	})
+	return min(m.sumUnplacedFloors(peakRate), money.Rate(m.floors.sumRates(func(e *message.SilentFloors) bool {
+		return isUnplaced(e) && clock.Millis(e.SilentAtMs) > readUntil
+	})))
+}
+
 // sumFloors returns the floors of all sessions, and the part that is kept only because its players may be downloading. peakRate is the
 // recent peak of those that report.
 func (m *meter) sumFloors(peakRate int64) (totalRate, playingRate money.Rate) {
 	s := &m.floors
 	hasEnded := func(e *message.SilentFloors) bool { return e.UntilMs == 0 }
-	var excessRate int64
+	excessRate := s.sumRates(isUnplaced) - int64(m.sumUnplacedFloors(peakRate))
 	if !m.isWorstCase() {
 		// Behind a late meter, the departures of short sessions add up to several audiences, and would leave no seats.
-		excessRate = max(0, s.sumRates(func(e *message.SilentFloors) bool { return hasEnded(e) && e.PopNumber == 0 && e.SilentAtMs != 0 })-peakRate)
 		for _, pop := range s.pops {
 			excessRate += pop.excessRate
 		}

@@ -31,6 +31,9 @@ type billingTerms struct {
 	mediaURLLifetime clock.Millis
 	// rise is that of the costs with this version. It is nil if the element only dates a price.
 	rise *spending.CostRise
+	// lengthensWindow is the result of that function for this version. changesDeployment is false for the first version, and for one
+	// that changes only overrides.
+	lengthensWindow, changesDeployment bool
 }
 
 // termsHistory values bytes and windows by the settings of their own time. It is in ascending order of version, and its first
@@ -62,7 +65,13 @@ func (h termsHistory) appendVersion(previous, updated *settings.Settings) termsH
 	next := billingTerms{version: encoded.Version, from: clock.Millis(encoded.ChangedAtMs), budget: updated.Topology.Deployment.Budget}
 	previousModel, model := spending.NewCostModel(cmp.Or(previous, updated).Topology), spending.NewCostModel(updated.Topology)
 	rise := previousModel.ComputeRise(model)
+	if encoded.IsRecovered || encoded.PreviousVersion != 0 {
+		// The audience of a receipt may already have the lower prices.
+		rise.Repricing.DropCuts()
+	}
 	next.rise, next.mediaURLLifetime = &rise, model.MediaURLLifetime
+	next.lengthensWindow = lengthensWindow(previousModel, model, next.from)
+	next.changesDeployment = previous != nil && !bytes.Equal(previous.GetMessage().DeploymentYaml, encoded.DeploymentYaml)
 	next.channelCount = len(updated.Topology.Channels)
 	for _, pop := range updated.Topology.Pops {
 		next.prices, next.fees = append(next.prices, pop.Price), append(next.fees, pop.RequestPrice)
@@ -204,6 +213,11 @@ func (h termsHistory) findLastRise() uint64 {
 		}
 	}
 	return 0
+}
+
+// hasLengthenedWindow reports whether a version from instant on has done so.
+func (h termsHistory) hasLengthenedWindow(instant clock.Millis) bool {
+	return slices.ContainsFunc(h, func(terms billingTerms) bool { return terms.lengthensWindow && terms.from >= instant })
 }
 
 // findURLLifetime returns how long after now a media URL that has been issued can be valid.

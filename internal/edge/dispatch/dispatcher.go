@@ -74,6 +74,8 @@ type Proposal struct {
 	NeedsUngatedFallback bool
 	// IsUrgent means that the session has to leave its path.
 	IsUrgent bool
+	// IsFailover means that the session goes to MoveTo because its path fails.
+	IsFailover bool
 }
 
 // Dispatcher chooses each session's path and ceiling within its cohort's lease. It allocates nothing per report.

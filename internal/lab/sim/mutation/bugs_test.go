@@ -169,7 +169,7 @@ var removedGuards = []removedGuard{
 	{mutation{name: "unreachable edge's pool is sold again", edits: []edit{
 		{"controller/escrow/seller.go", "available := slice.Subtract(s.allocated)", "available := slice"}}}, "TestHazard07", "budget: "},
 	{mutation{name: "silent PoP is bounded by all slices", edits: []edit{
-		{"ledger/round.go", "cost: unreportedRate.FractionalCostOver(checkpoint - from)", "cost: sumIntegrals(open.listTotals(unreportedRate), from, checkpoint)"}}},
+		{"ledger/round.go", "append(slices.Clip(s.unreachable), spending.NewConstant(unreportedRate))", "open.listTotals(unreportedRate)"}}},
 		"TestHazard11", "estimates for the silent PoPs"},
 	{mutation{name: "peers buy nothing for a dead edge's sessions", edits: []edit{
 		{"edge/spendlimit/session.go", "l.adoptGrant(now, c, report)", "c.hasUnpaidFailures = true"}}},
