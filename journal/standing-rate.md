@@ -1,0 +1,37 @@
+# Seats without the ledger
+
+## The problem
+
+Only the ledger frees a seat, so each joiner of an outage needs a new one. With sessions of 10 minutes and the ledger away for 10, the spare seats lasted 5 minutes, and 12% of the joins were refused
+although the audience was constant. The rest of the cap was escrowed as credit, which ends after 340 s, and so could not pay for a floor, which has no end.
+
+## Options
+
+A model-run analysis built four options on 5a9f0395, and ran each with seed 1.
+
+| Option | Refused in that outage | Refused in `fifty-shards-cut-off` | Cost |
+|---|---|---|---|
+| None | 12.3% | 45% | |
+| All spare seats before any credit | 12.3% | 3.1% | 9% of the bitrate in restarts |
+| That, and 70% of the free rate as seats for 30 min | 0 | 0 | 513 kbit/s, not 2,126, in an outage at a window's end |
+| That order, and idle money as such seats in a late tier | 0.07% | 3.8% | 6.9% refused across a window's end |
+| That order, and a standing rate in each slice, which can become seats | 0 | 0 | An unreachable shard keeps its money for 31 min |
+
+## The decision
+
+The last option, without the new order, which it did not need.
+
+- A slice's last step has no end, and an account lasts 30 min. The ledger already reserves schedule plus seat limit in every window.
+- After 5 s without the ledger, a shard sells as seats the credit that is unsold at all later times. No sale lets credit plus seats exceed schedule plus seat limit. The oracle checks that for each reply.
+- When the account ends, its seats and its standing rate become silent floors, since joiners may have taken them. Without that, the analysis saw 277 viewers admitted where 274 fit.
+- The standing rate is what another doubling and 30 min of departures need, up to 80% of the free rate. The analysis always gave it that 80%, so a dead shard with a small audience held most of the cap.
+- The final reserve of a window pays for half of the spare seats, which is the part that precedes the ceilings. It had paid for more, to survive a cut at a window's end, and the standing rate now does that.
+
+## What failed
+
+- Converting an expired account in a new leader's first round. After a stop of the whole cluster the shards ask a few seconds later, and 54% of the next event's joins were refused. The ledger now waits 15 s.
+
+## Limits
+
+- After 340 s the ceilings fall toward the lowest rung, as before.
+- A restore ends the standing rate of a replaced account with its credit. Seats that an edge bought from it then count only once their joiners arrive.
