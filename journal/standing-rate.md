@@ -25,11 +25,11 @@ The last option, without the new order, which it did not need.
 - After 5 s without the ledger, a shard sells as seats the credit that is unsold at all later times. No sale lets credit plus seats exceed schedule plus seat limit. The oracle checks that for each reply.
 - When the account ends, its seats and its standing rate become silent floors, since joiners may have taken them. Without that, the analysis saw 277 viewers admitted where 274 fit.
 - The standing rate is what another doubling and 30 min of departures need, up to 80% of the free rate. The analysis always gave it that 80%, so a dead shard with a small audience held most of the cap.
-- The final reserve of a window pays for half of the spare seats, which is the part that precedes the ceilings. It had paid for more, to survive a cut at a window's end, and the standing rate now does that.
 
 ## What failed
 
 - Converting an expired account in a new leader's first round. After a stop of the whole cluster the shards ask a few seconds later, and 54% of the next event's joins were refused. The ledger now waits 15 s.
+- A smaller final reserve for the spare seats, since the standing rate now covers a cut at a window's end. It gained 0.2% of a window of 4 minutes, but a brownout then refused joiners. Reverted.
 
 ## Limits
 

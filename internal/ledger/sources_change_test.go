@@ -178,8 +178,11 @@ func TestRetirementRefundsNoCreditThatAPopWithoutReadingsMayHaveServed(t *testin
 	w.runUntil(110)
 	estimated := w.getStatus(0).Estimated
 	w.retirePop(0)
-	w.runUntil(120)
+	w.runUntil(115)
 	requireWithin(t, "estimated spend after the retirement / before it", float64(w.getStatus(0).Estimated)/float64(estimated), 1, 1.2)
+	// The tokens of the viewers that have left the PoP then expire.
+	w.runUntil(120)
+	requireWithin(t, "later estimated spend / that before the retirement", float64(w.getStatus(0).Estimated)/float64(estimated), 0.99, 1.2)
 }
 
 // Every PoP has a correct meter, and no pop-agent has a baseline. Without the restore, the spend ratio is 0.95.

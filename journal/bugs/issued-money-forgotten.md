@@ -16,6 +16,9 @@
 **Cost.** Behind a late meter, seats that nobody took count as spend until it has passed them. That is why the third case leaves 43% of a window of 6 minutes unspent, with a meter that is 15 minutes late.
 An edge that returns within 140 s gets its unused seats refunded. A shard's record has up to one more sum for each PoP, and so has a round.
 
+Three older double counts were removed to pay for that. A silent edge's ceilings and its room for raises now count for 14 s, not for as long as its reduced steps and its pool. A stopped edge gives up its unsold credit.
+Neither noise nor sessions that report again count as a failover to a late meter. That also fixed `TestBitrateRecoversFromEdgeFaultsWithAnUnmeteredPop`.
+
 **What failed.**
 
 - Charging the seats until every PoP had a reading. An unused premium PoP without a meter then cost 5% of a window after the death of one edge. Such a PoP now prolongs only the reserve.
