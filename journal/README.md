@@ -21,6 +21,8 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [Late logs as spend](cdn-logs.md)
 - [A log line's identity](log-identity.md)
 - [A PoP's spend from its counter, its logs and its estimates](pop-spend.md)
+- [Seats without the ledger](standing-rate.md)
+- [The money of ceiling groups](group-money.md)
 
 ## The deleted budget design
 

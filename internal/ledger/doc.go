@@ -100,7 +100,13 @@
 // The edge chooses the top at which the devices and lines that it has measured play the lower of 90% of an equal share
 // of the cap's rate and 85% of the standard capacity per viewer. Both count the regions' expected_viewers; the share
 // counts at most four times the real audience, except in a burst. Tops shrink to the lowest rung as the audience grows
-// from 90% to 98% of the money. The share of groups falls by up to 40% while joiners wait or the audience takes over 95%.
+// from 90% to 98% of the money.
+//
+// # Ceiling groups
+//
+// The members of groups are counted, and priced at the rungs that the shards list (members.go). Each round issues the cost of a rung to
+// which every shard cuts its groups, and a lower one up to which it may raise them. The audience includes that raise until every shard
+// has later terms (group_rates.go).
 //
 // # The order of allocation
 //

@@ -265,8 +265,13 @@ type PopUse struct {
 	// exposed_rate is what the sessions would add to their floors if their gate were removed.
 	ExposedRate int64 `protobuf:"varint,4,opt,name=exposed_rate,json=exposedRate,proto3" json:"exposed_rate,omitempty"`
 	// floor_rate and manifest_rate are the parts of those of the Audience.
-	FloorRate     int64 `protobuf:"varint,5,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
-	ManifestRate  int64 `protobuf:"varint,6,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	FloorRate    int64 `protobuf:"varint,5,opt,name=floor_rate,json=floorRate,proto3" json:"floor_rate,omitempty"`
+	ManifestRate int64 `protobuf:"varint,6,opt,name=manifest_rate,json=manifestRate,proto3" json:"manifest_rate,omitempty"`
+	// member_rate is the part of manifest_rate that member_count members of ceiling groups spend. member_weight sums the ratios of their
+	// use to their groups' rungs.
+	MemberRate    int64   `protobuf:"varint,400,opt,name=member_rate,json=memberRate,proto3" json:"member_rate,omitempty"`
+	MemberCount   int64   `protobuf:"varint,401,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	MemberWeight  float64 `protobuf:"fixed64,402,opt,name=member_weight,json=memberWeight,proto3" json:"member_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +358,27 @@ func (x *PopUse) GetFloorRate() int64 {
 func (x *PopUse) GetManifestRate() int64 {
 	if x != nil {
 		return x.ManifestRate
+	}
+	return 0
+}
+
+func (x *PopUse) GetMemberRate() int64 {
+	if x != nil {
+		return x.MemberRate
+	}
+	return 0
+}
+
+func (x *PopUse) GetMemberCount() int64 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *PopUse) GetMemberWeight() float64 {
+	if x != nil {
+		return x.MemberWeight
 	}
 	return 0
 }
@@ -471,7 +497,9 @@ type PopArrivals struct {
 	// unseen_rate is the part of manifest_rate that will not report, less the sessions that do after all.
 	UnseenRate int64 `protobuf:"varint,3,opt,name=unseen_rate,json=unseenRate,proto3" json:"unseen_rate,omitempty"`
 	// departed_rate is the floors of the active sessions that have stopped reporting to an edge that runs.
-	DepartedRate  int64 `protobuf:"varint,4,opt,name=departed_rate,json=departedRate,proto3" json:"departed_rate,omitempty"`
+	DepartedRate int64 `protobuf:"varint,4,opt,name=departed_rate,json=departedRate,proto3" json:"departed_rate,omitempty"`
+	// member_count replaces unseen_rate for the members of ceiling groups, whose cost changes after their join.
+	MemberCount   int64 `protobuf:"varint,400,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,13 +562,20 @@ func (x *PopArrivals) GetDepartedRate() int64 {
 	return 0
 }
 
-// BudgetTerms is the ledger's policy for all edges. The cap depends on none of it.
+func (x *PopArrivals) GetMemberCount() int64 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+// BudgetTerms is the ledger's policy for all edges and shards. The cap depends only on the rates of the groups.
 type BudgetTerms struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RoundAtMs int64                  `protobuf:"varint,1,opt,name=round_at_ms,json=roundAtMs,proto3" json:"round_at_ms,omitempty"`
 	// idle_length_ms is how long a session keeps its floor without a download.
 	IdleLengthMs int64 `protobuf:"varint,2,opt,name=idle_length_ms,json=idleLengthMs,proto3" json:"idle_length_ms,omitempty"`
-	// viewer_rate is what the cap pays for the mean joiner without a ceiling, and for the mean member of a group.
+	// viewer_rate is what the cap pays for the mean joiner without a ceiling.
 	ViewerRate int64 `protobuf:"varint,3,opt,name=viewer_rate,json=viewerRate,proto3" json:"viewer_rate,omitempty"`
 	// reserved_share is the part of the money that the audience takes at its floors and manifests.
 	ReservedShare float64 `protobuf:"fixed64,4,opt,name=reserved_share,json=reservedShare,proto3" json:"reserved_share,omitempty"`
@@ -553,6 +588,12 @@ type BudgetTerms struct {
 	Receipt []byte `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// unforecast_share is the part of the regions' expected_viewers for which viewer_rate leaves no money.
 	UnforecastShare float64 `protobuf:"fixed64,9,opt,name=unforecast_share,json=unforecastShare,proto3" json:"unforecast_share,omitempty"`
+	// A shard lowers the ceiling groups in which a member costs more than group_rate, unless that is 0. In a freeze it applies
+	// max_group_rate, which is what the cap pays for the present audience. It raises no group above funded_group_rate, for which the round
+	// has reserved the money.
+	GroupRate       int64 `protobuf:"varint,400,opt,name=group_rate,json=groupRate,proto3" json:"group_rate,omitempty"`
+	MaxGroupRate    int64 `protobuf:"varint,401,opt,name=max_group_rate,json=maxGroupRate,proto3" json:"max_group_rate,omitempty"`
+	FundedGroupRate int64 `protobuf:"varint,402,opt,name=funded_group_rate,json=fundedGroupRate,proto3" json:"funded_group_rate,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -646,6 +687,27 @@ func (x *BudgetTerms) GetReceipt() []byte {
 func (x *BudgetTerms) GetUnforecastShare() float64 {
 	if x != nil {
 		return x.UnforecastShare
+	}
+	return 0
+}
+
+func (x *BudgetTerms) GetGroupRate() int64 {
+	if x != nil {
+		return x.GroupRate
+	}
+	return 0
+}
+
+func (x *BudgetTerms) GetMaxGroupRate() int64 {
+	if x != nil {
+		return x.MaxGroupRate
+	}
+	return 0
+}
+
+func (x *BudgetTerms) GetFundedGroupRate() int64 {
+	if x != nil {
+		return x.FundedGroupRate
 	}
 	return 0
 }
@@ -926,7 +988,8 @@ type SliceRequest struct {
 	Held      *Schedule `protobuf:"bytes,12,opt,name=held,proto3" json:"held,omitempty"`
 	SeatLimit int64     `protobuf:"varint,13,opt,name=seat_limit,json=seatLimit,proto3" json:"seat_limit,omitempty"`
 	// unreported_seat_rate is the seats of those edges, and of the arrivals that wait for a later request.
-	UnreportedSeatRate int64 `protobuf:"varint,14,opt,name=unreported_seat_rate,json=unreportedSeatRate,proto3" json:"unreported_seat_rate,omitempty"`
+	UnreportedSeatRate int64          `protobuf:"varint,14,opt,name=unreported_seat_rate,json=unreportedSeatRate,proto3" json:"unreported_seat_rate,omitempty"`
+	Listed             []*ListedRates `protobuf:"bytes,400,rep,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1059,6 +1122,93 @@ func (x *SliceRequest) GetUnreportedSeatRate() int64 {
 	return 0
 }
 
+func (x *SliceRequest) GetListed() []*ListedRates {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+// ListedRates is the range of the cost of one member under a shard's group decisions for a PoP.
+type ListedRates struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pop   uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	// lowest_rate considers only the device classes whose playlists are requested. It is 0 if there is none.
+	LowestRate  int64 `protobuf:"varint,2,opt,name=lowest_rate,json=lowestRate,proto3" json:"lowest_rate,omitempty"`
+	HighestRate int64 `protobuf:"varint,3,opt,name=highest_rate,json=highestRate,proto3" json:"highest_rate,omitempty"`
+	// requested_rate is the funded_group_rate that the shard's next raise needs, or 0.
+	RequestedRate int64 `protobuf:"varint,4,opt,name=requested_rate,json=requestedRate,proto3" json:"requested_rate,omitempty"`
+	// round_at_ms is that of the shard's BudgetTerms. It raises no group under earlier ones again.
+	RoundAtMs     int64 `protobuf:"varint,5,opt,name=round_at_ms,json=roundAtMs,proto3" json:"round_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedRates) Reset() {
+	*x = ListedRates{}
+	mi := &file_budget_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedRates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedRates) ProtoMessage() {}
+
+func (x *ListedRates) ProtoReflect() protoreflect.Message {
+	mi := &file_budget_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedRates.ProtoReflect.Descriptor instead.
+func (*ListedRates) Descriptor() ([]byte, []int) {
+	return file_budget_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListedRates) GetPop() uint32 {
+	if x != nil {
+		return x.Pop
+	}
+	return 0
+}
+
+func (x *ListedRates) GetLowestRate() int64 {
+	if x != nil {
+		return x.LowestRate
+	}
+	return 0
+}
+
+func (x *ListedRates) GetHighestRate() int64 {
+	if x != nil {
+		return x.HighestRate
+	}
+	return 0
+}
+
+func (x *ListedRates) GetRequestedRate() int64 {
+	if x != nil {
+		return x.RequestedRate
+	}
+	return 0
+}
+
+func (x *ListedRates) GetRoundAtMs() int64 {
+	if x != nil {
+		return x.RoundAtMs
+	}
+	return 0
+}
+
 // Slice is the money that one shard may sell in total. It replaces the previous one.
 type Slice struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1080,7 +1230,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_budget_proto_msgTypes[9]
+	mi := &file_budget_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1242,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[9]
+	mi := &file_budget_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1255,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{9}
+	return file_budget_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Slice) GetOpenedAtMs() int64 {
@@ -1178,7 +1328,7 @@ type SliceReply struct {
 
 func (x *SliceReply) Reset() {
 	*x = SliceReply{}
-	mi := &file_budget_proto_msgTypes[10]
+	mi := &file_budget_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1340,7 @@ func (x *SliceReply) String() string {
 func (*SliceReply) ProtoMessage() {}
 
 func (x *SliceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[10]
+	mi := &file_budget_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1353,7 @@ func (x *SliceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceReply.ProtoReflect.Descriptor instead.
 func (*SliceReply) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{10}
+	return file_budget_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SliceReply) GetShard() uint32 {
@@ -1258,7 +1408,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_budget_proto_msgTypes[11]
+	mi := &file_budget_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1420,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[11]
+	mi := &file_budget_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1433,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{11}
+	return file_budget_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Escrow) GetOpenedAtMs() int64 {
@@ -1357,7 +1507,7 @@ type MeterReading struct {
 
 func (x *MeterReading) Reset() {
 	*x = MeterReading{}
-	mi := &file_budget_proto_msgTypes[12]
+	mi := &file_budget_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1519,7 @@ func (x *MeterReading) String() string {
 func (*MeterReading) ProtoMessage() {}
 
 func (x *MeterReading) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[12]
+	mi := &file_budget_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1532,7 @@ func (x *MeterReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterReading.ProtoReflect.Descriptor instead.
 func (*MeterReading) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{12}
+	return file_budget_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MeterReading) GetPop() uint32 {
@@ -1455,7 +1605,7 @@ type MeterReadings struct {
 
 func (x *MeterReadings) Reset() {
 	*x = MeterReadings{}
-	mi := &file_budget_proto_msgTypes[13]
+	mi := &file_budget_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1617,7 @@ func (x *MeterReadings) String() string {
 func (*MeterReadings) ProtoMessage() {}
 
 func (x *MeterReadings) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[13]
+	mi := &file_budget_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1630,7 @@ func (x *MeterReadings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterReadings.ProtoReflect.Descriptor instead.
 func (*MeterReadings) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{13}
+	return file_budget_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MeterReadings) GetReadings() []*MeterReading {
@@ -1524,7 +1674,7 @@ type SpendBid struct {
 
 func (x *SpendBid) Reset() {
 	*x = SpendBid{}
-	mi := &file_budget_proto_msgTypes[14]
+	mi := &file_budget_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1686,7 @@ func (x *SpendBid) String() string {
 func (*SpendBid) ProtoMessage() {}
 
 func (x *SpendBid) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[14]
+	mi := &file_budget_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1699,7 @@ func (x *SpendBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendBid.ProtoReflect.Descriptor instead.
 func (*SpendBid) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{14}
+	return file_budget_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SpendBid) GetShard() uint32 {
@@ -1610,7 +1760,7 @@ type SpendPrice struct {
 
 func (x *SpendPrice) Reset() {
 	*x = SpendPrice{}
-	mi := &file_budget_proto_msgTypes[15]
+	mi := &file_budget_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1772,7 @@ func (x *SpendPrice) String() string {
 func (*SpendPrice) ProtoMessage() {}
 
 func (x *SpendPrice) ProtoReflect() protoreflect.Message {
-	mi := &file_budget_proto_msgTypes[15]
+	mi := &file_budget_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1785,7 @@ func (x *SpendPrice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPrice.ProtoReflect.Descriptor instead.
 func (*SpendPrice) Descriptor() ([]byte, []int) {
-	return file_budget_proto_rawDescGZIP(), []int{15}
+	return file_budget_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SpendPrice) GetShard() uint32 {
@@ -1701,7 +1851,7 @@ const file_budget_proto_rawDesc = "" +
 	"\n" +
 	"edge_count\x18\x0e \x01(\x03R\tedgeCount\x12!\n" +
 	"\x04pops\x18\x0f \x03(\v2\r.steer.PopUseR\x04pops\x12,\n" +
-	"\x12passive_floor_rate\x18\x1e \x01(\x03R\x10passiveFloorRate\"\xfc\x01\n" +
+	"\x12passive_floor_rate\x18\x1e \x01(\x03R\x10passiveFloorRate\"\xe8\x02\n" +
 	"\x06PopUse\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
 	"\tused_kbps\x18\x02 \x01(\x03R\busedKbps\x12\x1a\n" +
@@ -1711,7 +1861,11 @@ const file_budget_proto_rawDesc = "" +
 	"\fexposed_rate\x18\x04 \x01(\x03R\vexposedRate\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x05 \x01(\x03R\tfloorRate\x12#\n" +
-	"\rmanifest_rate\x18\x06 \x01(\x03R\fmanifestRate\"\xbd\x02\n" +
+	"\rmanifest_rate\x18\x06 \x01(\x03R\fmanifestRate\x12 \n" +
+	"\vmember_rate\x18\x90\x03 \x01(\x03R\n" +
+	"memberRate\x12\"\n" +
+	"\fmember_count\x18\x91\x03 \x01(\x03R\vmemberCount\x12$\n" +
+	"\rmember_weight\x18\x92\x03 \x01(\x01R\fmemberWeight\"\xbd\x02\n" +
 	"\vArrivalSums\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12\x1d\n" +
@@ -1721,14 +1875,15 @@ const file_budget_proto_rawDesc = "" +
 	"\rmanifest_rate\x18\x05 \x01(\x03R\fmanifestRate\x12&\n" +
 	"\x04pops\x18\x06 \x03(\v2\x12.steer.PopArrivalsR\x04pops\x12,\n" +
 	"\x12replaced_seat_rate\x18\b \x01(\x03R\x10replacedSeatRate\x12(\n" +
-	"\x10unused_seat_rate\x18\t \x01(\x03R\x0eunusedSeatRateJ\x04\b\a\x10\b\"\x84\x01\n" +
+	"\x10unused_seat_rate\x18\t \x01(\x03R\x0eunusedSeatRateJ\x04\b\a\x10\b\"\xa8\x01\n" +
 	"\vPopArrivals\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12\x1f\n" +
 	"\vunseen_rate\x18\x03 \x01(\x03R\n" +
 	"unseenRate\x12#\n" +
-	"\rdeparted_rate\x18\x04 \x01(\x03R\fdepartedRate\"\xbb\x02\n" +
+	"\rdeparted_rate\x18\x04 \x01(\x03R\fdepartedRate\x12\"\n" +
+	"\fmember_count\x18\x90\x03 \x01(\x03R\vmemberCount\"\xaf\x03\n" +
 	"\vBudgetTerms\x12\x1e\n" +
 	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12$\n" +
 	"\x0eidle_length_ms\x18\x02 \x01(\x03R\fidleLengthMs\x12\x1f\n" +
@@ -1741,7 +1896,11 @@ const file_budget_proto_rawDesc = "" +
 	"\n" +
 	"pace_share\x18\a \x01(\x01R\tpaceShare\x12\x18\n" +
 	"\areceipt\x18\b \x01(\fR\areceipt\x12)\n" +
-	"\x10unforecast_share\x18\t \x01(\x01R\x0funforecastShare\"\xd2\x03\n" +
+	"\x10unforecast_share\x18\t \x01(\x01R\x0funforecastShare\x12\x1e\n" +
+	"\n" +
+	"group_rate\x18\x90\x03 \x01(\x03R\tgroupRate\x12%\n" +
+	"\x0emax_group_rate\x18\x91\x03 \x01(\x03R\fmaxGroupRate\x12+\n" +
+	"\x11funded_group_rate\x18\x92\x03 \x01(\x03R\x0ffundedGroupRate\"\xd2\x03\n" +
 	"\rCreditRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\"\n" +
@@ -1767,7 +1926,7 @@ const file_budget_proto_rawDesc = "" +
 	"\rmax_seat_rate\x18\x06 \x01(\x03R\vmaxSeatRate\x12+\n" +
 	"\x11arrivals_sequence\x18\a \x01(\x03R\x10arrivalsSequence\x12(\n" +
 	"\x05terms\x18\b \x01(\v2\x12.steer.BudgetTermsR\x05terms\x12$\n" +
-	"\x0eslice_until_ms\x18\t \x01(\x03R\fsliceUntilMs\"\xa6\x04\n" +
+	"\x0eslice_until_ms\x18\t \x01(\x03R\fsliceUntilMs\"\xd3\x04\n" +
 	"\fSliceRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\fopened_at_ms\x18\x02 \x01(\x03R\n" +
@@ -1786,7 +1945,15 @@ const file_budget_proto_rawDesc = "" +
 	"\x04held\x18\f \x01(\v2\x0f.steer.ScheduleR\x04held\x12\x1d\n" +
 	"\n" +
 	"seat_limit\x18\r \x01(\x03R\tseatLimit\x120\n" +
-	"\x14unreported_seat_rate\x18\x0e \x01(\x03R\x12unreportedSeatRate\"\x9e\x02\n" +
+	"\x14unreported_seat_rate\x18\x0e \x01(\x03R\x12unreportedSeatRate\x12+\n" +
+	"\x06listed\x18\x90\x03 \x03(\v2\x12.steer.ListedRatesR\x06listed\"\xaa\x01\n" +
+	"\vListedRates\x12\x10\n" +
+	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1f\n" +
+	"\vlowest_rate\x18\x02 \x01(\x03R\n" +
+	"lowestRate\x12!\n" +
+	"\fhighest_rate\x18\x03 \x01(\x03R\vhighestRate\x12%\n" +
+	"\x0erequested_rate\x18\x04 \x01(\x03R\rrequestedRate\x12\x1e\n" +
+	"\vround_at_ms\x18\x05 \x01(\x03R\troundAtMs\"\x9e\x02\n" +
 	"\x05Slice\x12 \n" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\x18\n" +
@@ -1858,7 +2025,7 @@ func file_budget_proto_rawDescGZIP() []byte {
 	return file_budget_proto_rawDescData
 }
 
-var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_budget_proto_goTypes = []any{
 	(*Schedule)(nil),      // 0: steer.Schedule
 	(*Audience)(nil),      // 1: steer.Audience
@@ -1869,13 +2036,14 @@ var file_budget_proto_goTypes = []any{
 	(*CreditRequest)(nil), // 6: steer.CreditRequest
 	(*Credit)(nil),        // 7: steer.Credit
 	(*SliceRequest)(nil),  // 8: steer.SliceRequest
-	(*Slice)(nil),         // 9: steer.Slice
-	(*SliceReply)(nil),    // 10: steer.SliceReply
-	(*Escrow)(nil),        // 11: steer.Escrow
-	(*MeterReading)(nil),  // 12: steer.MeterReading
-	(*MeterReadings)(nil), // 13: steer.MeterReadings
-	(*SpendBid)(nil),      // 14: steer.SpendBid
-	(*SpendPrice)(nil),    // 15: steer.SpendPrice
+	(*ListedRates)(nil),   // 9: steer.ListedRates
+	(*Slice)(nil),         // 10: steer.Slice
+	(*SliceReply)(nil),    // 11: steer.SliceReply
+	(*Escrow)(nil),        // 12: steer.Escrow
+	(*MeterReading)(nil),  // 13: steer.MeterReading
+	(*MeterReadings)(nil), // 14: steer.MeterReadings
+	(*SpendBid)(nil),      // 15: steer.SpendBid
+	(*SpendPrice)(nil),    // 16: steer.SpendPrice
 }
 var file_budget_proto_depIdxs = []int32{
 	2,  // 0: steer.Audience.pops:type_name -> steer.PopUse
@@ -1890,20 +2058,21 @@ var file_budget_proto_depIdxs = []int32{
 	1,  // 9: steer.SliceRequest.audience:type_name -> steer.Audience
 	3,  // 10: steer.SliceRequest.arrivals:type_name -> steer.ArrivalSums
 	0,  // 11: steer.SliceRequest.held:type_name -> steer.Schedule
-	0,  // 12: steer.Slice.schedule:type_name -> steer.Schedule
-	9,  // 13: steer.SliceReply.slice:type_name -> steer.Slice
-	5,  // 14: steer.SliceReply.terms:type_name -> steer.BudgetTerms
-	9,  // 15: steer.Escrow.slice:type_name -> steer.Slice
-	0,  // 16: steer.Escrow.allocated:type_name -> steer.Schedule
-	3,  // 17: steer.Escrow.arrivals:type_name -> steer.ArrivalSums
-	6,  // 18: steer.Escrow.holdings:type_name -> steer.CreditRequest
-	12, // 19: steer.MeterReadings.readings:type_name -> steer.MeterReading
-	12, // 20: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 12: steer.SliceRequest.listed:type_name -> steer.ListedRates
+	0,  // 13: steer.Slice.schedule:type_name -> steer.Schedule
+	10, // 14: steer.SliceReply.slice:type_name -> steer.Slice
+	5,  // 15: steer.SliceReply.terms:type_name -> steer.BudgetTerms
+	10, // 16: steer.Escrow.slice:type_name -> steer.Slice
+	0,  // 17: steer.Escrow.allocated:type_name -> steer.Schedule
+	3,  // 18: steer.Escrow.arrivals:type_name -> steer.ArrivalSums
+	6,  // 19: steer.Escrow.holdings:type_name -> steer.CreditRequest
+	13, // 20: steer.MeterReadings.readings:type_name -> steer.MeterReading
+	13, // 21: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_budget_proto_init() }
@@ -1917,7 +2086,7 @@ func file_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_budget_proto_rawDesc), len(file_budget_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -853,8 +853,11 @@ type PopMeter struct {
 	ShiftedRate float64 `protobuf:"fixed64,22,opt,name=shifted_rate,json=shiftedRate,proto3" json:"shifted_rate,omitempty"`
 	// shortfall_micros is the reported use in the current window that the last rise of the counter has lacked.
 	ShortfallMicros int64 `protobuf:"varint,23,opt,name=shortfall_micros,json=shortfallMicros,proto3" json:"shortfall_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// modeled_rate includes member_count members of ceiling groups, at listed_rate each.
+	MemberCount   float64 `protobuf:"fixed64,400,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	ListedRate    int64   `protobuf:"varint,401,opt,name=listed_rate,json=listedRate,proto3" json:"listed_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PopMeter) Reset() {
@@ -985,6 +988,20 @@ func (x *PopMeter) GetShortfallMicros() int64 {
 	return 0
 }
 
+func (x *PopMeter) GetMemberCount() float64 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *PopMeter) GetListedRate() int64 {
+	if x != nil {
+		return x.ListedRate
+	}
+	return 0
+}
+
 // Silence is the floors or the manifests of one PoP's sessions that report.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1077,7 +1094,13 @@ type AudienceEstimate struct {
 	// gated_peak is that of the manifests of the players that only a gate limits.
 	GatedPeak *RecentPeak `protobuf:"bytes,15,opt,name=gated_peak,json=gatedPeak,proto3" json:"gated_peak,omitempty"`
 	// shown_peak is that of the silent floors whose bytes the meters have shown beyond noise.
-	ShownPeak     *RecentPeak `protobuf:"bytes,16,opt,name=shown_peak,json=shownPeak,proto3" json:"shown_peak,omitempty"`
+	ShownPeak *RecentPeak `protobuf:"bytes,16,opt,name=shown_peak,json=shownPeak,proto3" json:"shown_peak,omitempty"`
+	// raised_rate bounds the spend of the manifests after any raise of the ceiling groups that a shard may still make.
+	RaisedRate int64 `protobuf:"varint,400,opt,name=raised_rate,json=raisedRate,proto3" json:"raised_rate,omitempty"`
+	// member_peak is that of the spend that the meters show of the members of ceiling groups. member_weights has their weights at the times
+	// of its values.
+	MemberPeak    *RecentPeak `protobuf:"bytes,401,opt,name=member_peak,json=memberPeak,proto3" json:"member_peak,omitempty"`
+	MemberWeights *RecentPeak `protobuf:"bytes,402,opt,name=member_weights,json=memberWeights,proto3" json:"member_weights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1250,27 @@ func (x *AudienceEstimate) GetGatedPeak() *RecentPeak {
 func (x *AudienceEstimate) GetShownPeak() *RecentPeak {
 	if x != nil {
 		return x.ShownPeak
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetRaisedRate() int64 {
+	if x != nil {
+		return x.RaisedRate
+	}
+	return 0
+}
+
+func (x *AudienceEstimate) GetMemberPeak() *RecentPeak {
+	if x != nil {
+		return x.MemberPeak
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetMemberWeights() *RecentPeak {
+	if x != nil {
+		return x.MemberWeights
 	}
 	return nil
 }
@@ -1399,6 +1443,9 @@ type Estimate struct {
 	// used_micros is the cost of the bitrates that sessions reported, and modeled_micros that of PopMeter.modeled_rate.
 	UsedMicros    int64 `protobuf:"varint,4,opt,name=used_micros,json=usedMicros,proto3" json:"used_micros,omitempty"`
 	ModeledMicros int64 `protobuf:"varint,6,opt,name=modeled_micros,json=modeledMicros,proto3" json:"modeled_micros,omitempty"`
+	// member_micros is the part of modeled_micros for the members of ceiling groups, at a mean of listed_rate each.
+	MemberMicros  int64 `protobuf:"varint,400,opt,name=member_micros,json=memberMicros,proto3" json:"member_micros,omitempty"`
+	ListedRate    int64 `protobuf:"varint,401,opt,name=listed_rate,json=listedRate,proto3" json:"listed_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1464,6 +1511,20 @@ func (x *Estimate) GetUsedMicros() int64 {
 func (x *Estimate) GetModeledMicros() int64 {
 	if x != nil {
 		return x.ModeledMicros
+	}
+	return 0
+}
+
+func (x *Estimate) GetMemberMicros() int64 {
+	if x != nil {
+		return x.MemberMicros
+	}
+	return 0
+}
+
+func (x *Estimate) GetListedRate() int64 {
+	if x != nil {
+		return x.ListedRate
 	}
 	return 0
 }
@@ -2209,7 +2270,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\baudience\x18  \x01(\v2\x17.steer.AudienceEstimateR\baudience\x12\"\n" +
 	"\rresumed_at_ms\x18! \x01(\x03R\vresumedAtMs\x126\n" +
 	"\x15first_open_log_window\x18< \x01(\x12H\x00R\x12firstOpenLogWindow\x88\x01\x01B\x18\n" +
-	"\x16_first_open_log_windowJ\x04\b\x03\x10\x04\"\xe4\x04\n" +
+	"\x16_first_open_log_windowJ\x04\b\x03\x10\x04\"\xaa\x05\n" +
 	"\bPopMeter\x12-\n" +
 	"\areading\x18\x01 \x01(\v2\x13.steer.MeterReadingR\areading\x12)\n" +
 	"\acharges\x18\x04 \x03(\v2\x0f.steer.EstimateR\acharges\x12>\n" +
@@ -2225,13 +2286,16 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06floors\x18\x14 \x01(\v2\x0e.steer.SilenceR\x06floors\x12,\n" +
 	"\tmanifests\x18\x15 \x01(\v2\x0e.steer.SilenceR\tmanifests\x12!\n" +
 	"\fshifted_rate\x18\x16 \x01(\x01R\vshiftedRate\x12)\n" +
-	"\x10shortfall_micros\x18\x17 \x01(\x03R\x0fshortfallMicrosJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
+	"\x10shortfall_micros\x18\x17 \x01(\x03R\x0fshortfallMicros\x12\"\n" +
+	"\fmember_count\x18\x90\x03 \x01(\x01R\vmemberCount\x12 \n" +
+	"\vlisted_rate\x18\x91\x03 \x01(\x03R\n" +
+	"listedRateJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\tJ\x04\b\n" +
 	"\x10\rJ\x04\b\x18\x10\x19J\x06\b\xac\x02\x10\xad\x02\"v\n" +
 	"\aSilence\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12-\n" +
 	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\x12\x1b\n" +
-	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRate\"\x9e\x06\n" +
+	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRate\"\xb0\a\n" +
 	"\x10AudienceEstimate\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12!\n" +
@@ -2255,7 +2319,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"gated_peak\x18\x0f \x01(\v2\x11.steer.RecentPeakR\tgatedPeak\x120\n" +
 	"\n" +
-	"shown_peak\x18\x10 \x01(\v2\x11.steer.RecentPeakR\tshownPeak\"\xe6\x01\n" +
+	"shown_peak\x18\x10 \x01(\v2\x11.steer.RecentPeakR\tshownPeak\x12 \n" +
+	"\vraised_rate\x18\x90\x03 \x01(\x03R\n" +
+	"raisedRate\x123\n" +
+	"\vmember_peak\x18\x91\x03 \x01(\v2\x11.steer.RecentPeakR\n" +
+	"memberPeak\x129\n" +
+	"\x0emember_weights\x18\x92\x03 \x01(\v2\x11.steer.RecentPeakR\rmemberWeights\"\xe6\x01\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12 \n" +
@@ -2270,14 +2339,17 @@ const file_ledger_proto_rawDesc = "" +
 	"RecentPeak\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\x03R\acurrent\x12\x1a\n" +
-	"\bprevious\x18\x03 \x01(\x03R\bprevious\"\xa8\x01\n" +
+	"\bprevious\x18\x03 \x01(\x03R\bprevious\"\xf0\x01\n" +
 	"\bEstimate\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\x12\x16\n" +
 	"\x06micros\x18\x03 \x01(\x03R\x06micros\x12\x1f\n" +
 	"\vused_micros\x18\x04 \x01(\x03R\n" +
 	"usedMicros\x12%\n" +
-	"\x0emodeled_micros\x18\x06 \x01(\x03R\rmodeledMicrosJ\x04\b\x05\x10\x06\"\xa8\x03\n" +
+	"\x0emodeled_micros\x18\x06 \x01(\x03R\rmodeledMicros\x12$\n" +
+	"\rmember_micros\x18\x90\x03 \x01(\x03R\fmemberMicros\x12 \n" +
+	"\vlisted_rate\x18\x91\x03 \x01(\x03R\n" +
+	"listedRateJ\x04\b\x05\x10\x06\"\xa8\x03\n" +
 	"\vWindowSpend\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x12R\x06window\x12!\n" +
 	"\fbound_micros\x18\x02 \x01(\x03R\vboundMicros\x12%\n" +
@@ -2419,21 +2491,23 @@ var file_ledger_proto_depIdxs = []int32{
 	12, // 32: steer.AudienceEstimate.floor_peak:type_name -> steer.RecentPeak
 	12, // 33: steer.AudienceEstimate.gated_peak:type_name -> steer.RecentPeak
 	12, // 34: steer.AudienceEstimate.shown_peak:type_name -> steer.RecentPeak
-	15, // 35: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	16, // 36: steer.PopSpend.gaps:type_name -> steer.CounterGap
-	25, // 37: steer.Account.slice:type_name -> steer.Slice
-	23, // 38: steer.Account.liability:type_name -> steer.Schedule
-	26, // 39: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 40: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 41: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	17, // 42: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	18, // 43: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	22, // 44: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	12, // 35: steer.AudienceEstimate.member_peak:type_name -> steer.RecentPeak
+	12, // 36: steer.AudienceEstimate.member_weights:type_name -> steer.RecentPeak
+	15, // 37: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	16, // 38: steer.PopSpend.gaps:type_name -> steer.CounterGap
+	25, // 39: steer.Account.slice:type_name -> steer.Slice
+	23, // 40: steer.Account.liability:type_name -> steer.Schedule
+	26, // 41: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 42: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 43: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	17, // 44: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	18, // 45: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	22, // 46: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

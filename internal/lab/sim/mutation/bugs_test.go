@@ -38,7 +38,7 @@ var plantedBugs = []mutation{
 	{"tokens at a boundary count in one window", checker.Budget, []edit{{"ledger/promise.go", "backlogLength: getBacklogLength(model)", "backlogLength: 0"}}},
 	{"refund omits the tokens and the time since the checkpoint", checker.Budget, []edit{
 		{"ledger/round.go", "meterBound := s.spent + tokens + sumIntegrals(totals, l.meter.checkpoint, from)", "meterBound := s.spent"}}},
-	{"floors are not reserved", checker.Budget, []edit{{"ledger/round.go", "s.audienceRate = a.floorRate + a.manifestRate", "s.audienceRate = a.manifestRate"}}},
+	{"floors are not reserved", checker.Budget, []edit{{"ledger/audience.go", "return a.floorRate + max(", "return max("}}},
 	{"lowered cap is never pending", checker.Budget, []edit{{"ledger/status.go", "ledger.IsCapPending = ", "ledger.IsCapPending = false && "}}},
 	{"price rise leaves the credit as it is", checker.Budget, []edit{{"ledger/terms.go", "factor *= rise.GetCreditFactor()", "_ = rise"}}},
 	{"restored ledger counts only the shards that report", checker.Budget, []edit{{"ledger/rebuild.go", "return append(open, lost)", "return open"}}},
@@ -175,7 +175,7 @@ var removedGuards = []removedGuard{
 		{"edge/spendlimit/session.go", "l.adoptGrant(now, c, report)", "c.hasUnpaidFailures = true"}}},
 		"TestHazard12", "the lowest mean bitrate"},
 	{mutation{name: "inactivity of a player frees its floor reservation", edits: []edit{
-		{"ledger/round.go", "s.audienceRate = a.floorRate + a.manifestRate", "s.audienceRate = money.Rate(reported.FloorRate)"}}},
+		{"ledger/round.go", "s.audienceRate = a.sumRates()", "s.audienceRate = money.Rate(reported.FloorRate)"}}},
 		"TestPlayersThatReachNoEdge", "budget: "},
 	{mutation{name: "edge keeps its joiners", edits: []edit{
 		{"edge/reports.go", "directive.RedirectToPeer = e.peers.shouldRedirect(", "_ = e.peers.shouldRedirect("}}},

@@ -11,9 +11,8 @@ import (
 	"kiwara.example/steer/internal/lab/sim/scenario"
 )
 
-// The cap pays for the lowest rung of about half of the viewers. The other half waits, and joins during the pause.
-func TestSoldOutGroupsStayWithinTheCapAfterAPause(t *testing.T) {
-	t.Parallel()
+// newSoldOutScenario has a cap that pays for the lowest rung of about half of the viewers. The other half waits while the first pauses.
+func newSoldOutScenario() *scenario.Scenario {
 	s := newSharedScenario()
 	s.Duration = 6 * time.Minute
 	s.Audience.PeakViewers, s.Audience.MeanSession = 200, 1000*time.Hour
@@ -21,6 +20,18 @@ func TestSoldOutGroupsStayWithinTheCapAfterAPause(t *testing.T) {
 	s.Conditions.PlayerShares = scenario.PlayerShares{Standard: 1}
 	s.Budget = scenario.Budget{Window: 2 * time.Minute, CapRatio: 0.07}
 	s.Events = []scenario.Event{{At: 150 * time.Second, For: time.Minute, Type: scenario.EventPause, Cohorts: "*/*/*", Fraction: 1}}
+	return s
+}
+
+func TestSoldOutGroupsKeepTheSeatsOfAPauseThatNoMeterHasShown(t *testing.T) {
+	t.Parallel()
+	startSystem(t, newSoldOutScenario(), engine.Options{}).requirePromises()
+}
+
+func TestSoldOutGroupsStayWithinTheCapAfterAPause(t *testing.T) {
+	t.Parallel()
+	s := newSoldOutScenario()
+	s.Conditions.MeterDelay = 2 * time.Second
 	result, err := startSystem(t, s, engine.Options{}).oracle.Finish()
 	require.NoError(t, err)
 	if result.Violations.Sum() > result.Violations[checker.Budget] {
