@@ -11,7 +11,7 @@
 | A new leader of the ledger counted 397 of 425 passive players, in the model world. | Arrivals were acknowledged each round, and stored every 10 s. A reply also acknowledged those that followed its round. | Each round stores the arrivals since the last summary, and only those are acknowledged. | |
 | Paused players returned after joiners had replaced them: 102 to 105%, in the model world. | The first reports of a cut-off edge's joiners counted as returns, and released the paused floors. Only arrivals within 10 s restored them. | Joiners that no report has matched after 10 s, and the seats of a replaced edge, restore the returns of the last 95 s, with their original end. | 92% |
 
-**Tests.** Those of `issued_spend_test.go`, and `TestJoinersOfACutOffEdgeReleaseNoFloorsOfPausedPlayers`.
+**Tests.** Those of `issued_spend_test.go`, `TestStoppedEdgeHoldsNoCredit`, and `TestJoinersOfACutOffEdgeReleaseNoFloorsOfPausedPlayers`.
 
 **Cost.** Behind a late meter, seats that nobody took count as spend until it has passed them. That is why the third case leaves 43% of a window of 6 minutes unspent, with a meter that is 15 minutes late.
 An edge that returns within 140 s gets its unused seats refunded. A shard's record has up to one more sum for each PoP, and so has a round.

@@ -11,4 +11,4 @@ The edges convert the floors of sessions that report rarely. Bytes are converted
 
 **Cost.** The summary has one list of measured floors for each region.
 
-**Tests.** `TestPriceChangeAndItsRollbackLeaveTheAudienceUnchanged`, `TestPriceRiseRaisesOnlyTheSilentFloorsOfItsRegion`.
+**Tests.** `TestPriceChangeAndItsRollbackLeaveTheAudienceUnchanged`, `TestPriceRiseRaisesOnlyTheSilentFloorsOfItsRegion`, `TestFloorsFollowAPriceCutBeforeTheirNextReports`.

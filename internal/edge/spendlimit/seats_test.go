@@ -183,3 +183,32 @@ func TestStoppedEdgeHoldsNoSeats(t *testing.T) {
 		t.Errorf("the stopped edge holds seats at a rate of %d and admits %d joiners, expected none", rate, count)
 	}
 }
+
+func TestStoppedEdgeHoldsNoCredit(t *testing.T) {
+	f := newSuppliedFixture(roletest.NewShard())
+	f.play(f.join(10), topRung, 3)
+	if rate := f.shard.GetState().Holdings.PoolRate; rate == 0 {
+		t.Fatal("the running edge holds no credit")
+	}
+	f.Close(f.now)
+	f.advance(spending.MaxRequestAge + clock.Second)
+	if rate := f.shard.GetState().Holdings.PoolRate; rate != 0 {
+		t.Errorf("the stopped edge holds credit at a rate of %d, expected none", rate)
+	}
+}
+
+func TestFloorsFollowAPriceCutBeforeTheirNextReports(t *testing.T) {
+	f := newSuppliedFixture(roletest.NewShard())
+	f.play(f.join(10), 0, 3)
+	f.advance(clock.Second / 10)
+	expected := f.request.Audience.FloorRate / 10
+	f.reconfigure(func(d *config.Deployment) {
+		for index := range d.Providers {
+			d.Providers[index].PricePerGB /= 10
+		}
+	})
+	f.advance(5 * clock.Second / 2)
+	if rate := f.request.Audience.FloorRate; rate == 0 || rate != expected {
+		t.Errorf("the floors cost %d after a cut to a tenth, expected %d", rate, expected)
+	}
+}
