@@ -13,7 +13,9 @@ Two tests counted a repeated log twice: [under another PoP](bugs/log-repeat-unde
 
 A line has the same priority in every sample, so the part of one PoP's sample that another had first is estimated like the sum itself. In the test, repeats of whole deliveries are exact at 100,000 lines, and regrouped ones within 3.3% of the larger PoP.
 I first applied this to all lines. A test of memory then lost 95% of its spend, because its 20 PoPs logged the same requests under their own names. A PoP that the sender names depends on no settings, so such a line now counts for it in any case.
-If a leader counts the later arrival before it hears of the earlier one, the line still counts twice. That needs both to arrive within about a round, around a change of the settings.
+The arrival was at first dated by the edge. A model-run test then had a cut-off edge keep a refused body under its old settings, and deliver it after the leader had counted the repeat: 20 GB for 10.
+Now a ledger dates it, and takes such lines only while it has heard from a majority within 4 s. The first log after an idle time waits a second for that.
+A line can still count twice if a ledger takes it in the first 4 s of its own partition, and the repeat has another PoP. Lowering a counted sum would close that, and is not built.
 
 ## After an upgrade
 

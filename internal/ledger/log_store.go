@@ -24,6 +24,8 @@ const (
 	logStoreSlack = 4 << 20
 	// logSourceTimeout is how long a silent source is remembered. It sends everything again if it returns later.
 	logSourceTimeout = 10 * clock.Minute
+	// logPeerTimeout is the time without a message after which a ledger counts as cut off from another.
+	logPeerTimeout = 4 * clock.Second
 	// logStoreRetryInterval follows a failed write.
 	logStoreRetryInterval = clock.Second
 	// maxFramesPerFlush spreads the encoding of a rewrite over many flushes. In one, it would outlast an election timeout.
@@ -91,7 +93,7 @@ func openLogStore(env *role.Environment) (*logStore, error) {
 	return s, nil
 }
 
-// receiveChanges takes nothing from an edge while the store is full. The ledgers' changes are what lets a leader empty it.
+// receiveChanges always takes a ledger's changes, which are what lets a leader empty a full store.
 func (s *logStore) receiveChanges(now clock.Millis, env *role.Environment, from topology.NodeID, changes *message.LogChanges) {
 	source := s.sources[changes.Incarnation]
 	if source == nil {
@@ -101,8 +103,8 @@ func (s *logStore) receiveChanges(now clock.Millis, env *role.Environment, from 
 	source.node, source.receivedAt = from, now
 	t := env.Settings.Topology
 	isFromLedger := slices.Contains(t.ListNodes(config.RoleLedger), from)
-	if changes.AfterVersion <= source.mergedVersion && changes.Version > source.mergedVersion && (isFromLedger || !s.IsFull(now, t.Windows)) {
-		s.MergeChanges(changes)
+	if changes.AfterVersion <= source.mergedVersion && changes.Version > source.mergedVersion && (isFromLedger || s.admitEdgeChanges(now, env, changes)) {
+		s.MergeArrivals(now, t.Windows, changes)
 		source.mergedVersion = changes.Version
 		s.isDirty = true
 	}
@@ -112,6 +114,22 @@ func (s *logStore) receiveChanges(now clock.Millis, env *role.Environment, from 
 	if source.storedVersion == source.mergedVersion {
 		env.Send(from, s.NewReceipt(changes.Incarnation, source.storedVersion))
 	}
+}
+
+// admitEdgeChanges returns false if the store is full. It also does if it would rank lines while it is cut off from a majority.
+// The leader may then count them for another PoP first, and never lowers a sum. The edge sends the changes again.
+func (s *logStore) admitEdgeChanges(now clock.Millis, env *role.Environment, changes *message.LogChanges) bool {
+	if s.IsFull(now, env.Settings.Topology.Windows) {
+		return false
+	}
+	if !linesample.HasUnrankedLines(changes) {
+		return true
+	}
+	s.PollLedgers(now)
+	s.completeAt[env.Self] = now
+	return now-linesample.FindMajorityValue(env.Settings.Topology, func(ledger topology.NodeID) clock.Millis {
+		return max(s.completeAt[ledger], s.GetAnswerTime(ledger))
+	}) <= logPeerTimeout
 }
 
 // findCompleteTime returns a time before which no line was confirmed that the store lacks. Each is on a majority of the ledgers.

@@ -107,3 +107,31 @@ func TestLedgersWithoutALeaderRefuseWhatTheyCannotKeep(t *testing.T) {
 	// The edge has also sent the refused line again.
 	s.requireReportedBytes(confirmedCount + 2)
 }
+
+func TestRefusedLinesOfACutOffSiteCountOnceAfterTheirRepeat(t *testing.T) {
+	s := newLogSender(t, 1, time.Hour)
+	s.runFor(15 * clock.Second)
+	isolated := s.ledgers[0]
+	s.isCut[isolated.name] = true
+	s.runFor(10 * clock.Second)
+	lines := []linesample.Line{{Hash: 1, ByteCount: 7, ArrivalRank: linesample.Unranked}}
+	// An edge of the same site has former settings, and reaches only that ledger.
+	var refused linesample.Set
+	refused.AddDelivery(linesample.Key{Pop: roletest.AlphaPop}, lines)
+	changes := refused.EncodeChanges(0)
+	changes.Incarnation = 1
+	for range 3 {
+		isolated.core.Receive(s.now, s.edges[1].name, changes)
+		s.runFor(clock.Second)
+	}
+	if !s.deliver(linesample.Key{Pop: roletest.BravoPop}, lines, 2*clock.Second) {
+		t.Error("the repeat was not confirmed")
+	}
+	s.runFor(15 * clock.Second)
+	clear(s.isCut)
+	for range 15 {
+		s.sendToLedgers(s.edges[1].name, changes)
+		s.runFor(clock.Second)
+	}
+	s.requireReportedBytes(7)
+}

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog/logtest"
 	"kiwara.example/steer/internal/protocol/linesample"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
 )
 
 const identifiedLine = `{"time":%d.250,"pop":"cdn-a","token":%q,"bytes":%d,"request_id":%q,"@timestamp":%d}`
@@ -39,11 +40,14 @@ func TestEqualLinesCountForEachPopThatTheSenderNames(t *testing.T) {
 func TestRepeatCountsOnceAfterItsHostHasMovedToAnotherPop(t *testing.T) {
 	v := newFixture(t).startPlaying(popA)
 	body := fmt.Sprintf(`{"reqTimeSec":%d,"reqId":"1","reqHost":"b.example","reqPath":"s/%s/1.m4s","bytes":7}`, *v.now, v.token)
-	v.postLog("format=akamai", body)
-	*v.now += interval
-	v.editDeployment("https://b.example", "https://a.example", "https://a.example", "https://b.example")
-	v.postLog("format=akamai", body)
-	expectEqual(t, "bytes", fmt.Sprint(v.edge.logs.SumBytes()), fmt.Sprint(map[linesample.Key]int64{{Pop: popA}: 0, {Pop: popB}: 7}))
+	var ledger linesample.Set
+	for range 2 {
+		v.postLog("format=akamai", body)
+		ledger.MergeArrivals(v.edge.topology.Windows.StartOf(0)+*v.now%clock.Hour, v.edge.topology.Windows, v.edge.logs.EncodeChanges(0))
+		*v.now += interval
+		v.editDeployment("https://b.example", "https://a.example", "https://a.example", "https://b.example")
+	}
+	expectEqual(t, "bytes", fmt.Sprint(ledger.SumBytes()), fmt.Sprint(map[linesample.Key]int64{{Pop: popA}: 0, {Pop: popB}: 7}))
 }
 
 func TestLineThatAnEarlierReleaseStoredIsARepeat(t *testing.T) {

@@ -29,8 +29,6 @@ type spendLines struct {
 	textHashes []uint64
 	// hasRequestID means that those differ.
 	hasRequestID bool
-	// inferredIndices are those of the lines whose PoP the sender has not named.
-	inferredIndices []int
 }
 
 // addSpend adds the line of request, whose text has textHash.
@@ -54,7 +52,7 @@ func (b *logBatch) addSpend(request *cdnlog.Request, pop topology.PopID, textHas
 		line.Hash, spend.hasRequestID = hashRequest(request), true
 	}
 	if len(request.Pop) == 0 && len(b.popName) == 0 {
-		spend.inferredIndices = append(spend.inferredIndices, len(spend.lines))
+		line.ArrivalRank = linesample.Unranked
 	}
 	spend.lines, spend.textHashes = append(spend.lines, line), append(spend.textHashes, textHash)
 }
@@ -84,10 +82,6 @@ func (b *logBatch) storeSpend(ctx context.Context) error {
 	for key, spend := range b.linesByKey {
 		if err := b.selectHashes(ctx, key, spend); err != nil {
 			return err
-		}
-		arrivalRank := key.RankArrival(b.flushedAt, b.catalog.topology.Windows)
-		for _, index := range spend.inferredIndices {
-			spend.lines[index].ArrivalRank = arrivalRank
 		}
 		if version := b.countLines(key, spend.lines); version > 0 {
 			b.version, firstWindow = max(b.version, version), min(firstWindow, key.Window)

@@ -30,6 +30,13 @@ type follower struct {
 	sentAt                     clock.Millis
 	// receipt is the last one, or nil.
 	receipt *message.LogReceipt
+	// answeredAt is what sentAt was at that receipt.
+	answeredAt clock.Millis
+}
+
+// GetAnswerTime returns the time of the last message to ledger before its last receipt, or 0.
+func (p *Publisher) GetAnswerTime(ledger topology.NodeID) clock.Millis {
+	return p.followers[ledger].answeredAt
 }
 
 // PollLedgers makes SendChanges exchange a message with each ledger, even if the set is empty.
@@ -63,7 +70,7 @@ func (p *Publisher) RecordReceipt(env *role.Environment, from topology.NodeID, r
 		if receipt.Version < f.storedVersion {
 			f.sentVersion = 0
 		}
-		f.storedVersion, f.receipt = receipt.Version, receipt
+		f.storedVersion, f.receipt, f.answeredAt = receipt.Version, receipt, f.sentAt
 		p.markTextHashed(receipt.LastTextHashedWindow)
 		p.setFollower(from, f)
 	}

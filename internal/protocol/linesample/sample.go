@@ -11,6 +11,7 @@ package linesample
 
 import (
 	"container/heap"
+	"math"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -41,8 +42,11 @@ func (k Key) IsOpen(now clock.Millis, windows topology.BudgetWindows) bool {
 	return k.Window <= windows.WindowAt(now+maxLead) && k.Window >= findFirstOpenWindow(now, windows)
 }
 
-// RankArrival returns a positive number that grows with each second of now.
-func (k Key) RankArrival(now clock.Millis, windows topology.BudgetWindows) uint32 {
+// Unranked is the ArrivalRank that an edge gives a line whose PoP it has inferred.
+const Unranked = math.MaxUint32
+
+// rankArrival returns a positive number that grows with each second of now.
+func (k Key) rankArrival(now clock.Millis, windows topology.BudgetWindows) uint32 {
 	return 1 + uint32(max(0, now+maxLead-windows.StartOf(k.Window))/clock.Second)
 }
 
@@ -65,7 +69,7 @@ type Line struct {
 	OffsetMs uint32
 	// LineCount is set in the entry for a whole delivery.
 	LineCount uint32
-	// ArrivalRank is the result of Key.RankArrival. A line with 0 counts for its PoP even if another has it too. Such a
+	// ArrivalRank orders the arrivals at the ledgers, or is Unranked. A line with 0 counts for its PoP even if another has it too. Such a
 	// line names its PoP, or was stored by an earlier release.
 	ArrivalRank uint32
 }

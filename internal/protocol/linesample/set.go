@@ -297,6 +297,20 @@ func appendLine(encoded *message.LogLines, line Line) {
 
 // MergeChanges adds the changes of another Set.
 func (s *Set) MergeChanges(received *message.LogChanges) {
+	s.mergeChanges(received, func(Key) uint32 { return Unranked })
+}
+
+// MergeArrivals is MergeChanges at a ledger, where the Unranked lines have arrived at now.
+func (s *Set) MergeArrivals(now clock.Millis, windows topology.BudgetWindows, received *message.LogChanges) {
+	s.mergeChanges(received, func(key Key) uint32 { return key.rankArrival(now, windows) })
+}
+
+// HasUnrankedLines reports whether MergeArrivals would rank a line of changes.
+func HasUnrankedLines(changes *message.LogChanges) bool {
+	return slices.ContainsFunc(changes.Samples, func(sample *message.LogSample) bool { return slices.Contains(sample.Lines.GetArrivalRanks(), Unranked) })
+}
+
+func (s *Set) mergeChanges(received *message.LogChanges, rankArrival func(Key) uint32) {
 	s.markTextHashed(received.LastTextHashedWindow)
 	for _, sample := range received.Samples {
 		key := Key{Window: topology.BudgetWindow(sample.Window), Pop: topology.PopID(sample.Pop)}
@@ -310,12 +324,12 @@ func (s *Set) MergeChanges(received *message.LogChanges) {
 		if sample.HasOverlap {
 			s.addEntry(total, overlapEntry, Line{})
 		}
-		s.addEncoded(total, lineEntry, sample.Lines)
-		s.addEncoded(total, deliveryEntry, sample.Deliveries)
+		s.addEncoded(total, lineEntry, sample.Lines, rankArrival(key))
+		s.addEncoded(total, deliveryEntry, sample.Deliveries, rankArrival(key))
 	}
 }
 
-func (s *Set) addEncoded(total *keyedTotal, kind entryKind, encoded *message.LogLines) {
+func (s *Set) addEncoded(total *keyedTotal, kind entryKind, encoded *message.LogLines, arrivalRank uint32) {
 	for index := range min(len(encoded.GetHashes()), len(encoded.GetByteCounts()), len(encoded.GetDeliveries())) {
 		line := Line{Hash: encoded.Hashes[index], ByteCount: encoded.ByteCounts[index], Delivery: encoded.Deliveries[index]}
 		if index < len(encoded.OffsetsMs) {
@@ -326,6 +340,9 @@ func (s *Set) addEncoded(total *keyedTotal, kind entryKind, encoded *message.Log
 		}
 		if index < len(encoded.ArrivalRanks) {
 			line.ArrivalRank = encoded.ArrivalRanks[index]
+		}
+		if line.ArrivalRank == Unranked {
+			line.ArrivalRank = arrivalRank
 		}
 		s.addEntry(total, kind, line)
 	}
