@@ -185,7 +185,7 @@ func TestLastingFailureOfThePackagerIsReported(t *testing.T) {
 }
 
 func TestHungRenditionIsReplacedWithoutAnError(t *testing.T) {
-	runLiveFixture(t, func(t *testing.T, f *liveFixture) {
+	runLiveFixture(t, func(_ *testing.T, f *liveFixture) {
 		f.limitFromNow(0)
 		f.expectCeiling(20 * time.Second)
 		f.files.Store(lowPath, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
