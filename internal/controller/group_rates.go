@@ -30,23 +30,36 @@ func newCeilingDecision(device int, kbps uint32, limits []*message.GroupLimit) *
 	return &message.GroupDecision{CeilingsKbps: append(make([]uint32, device, device+1), kbps), Limits: limits}
 }
 
-// computeCeilingRate returns the money that the ceiling kbps needs for a member of the groups of key. A channel at its lowest rung
-// needs none, since seats pay for that, and shadow mode has no members.
+// computeChannelRate returns the money that the ceiling kbps needs for a member of the groups of key on channel. The lowest rung needs
+// none, since seats pay for that, and shadow mode has no members.
+func (l *leader) computeChannelRate(key popDevice, channel topology.ChannelID, kbps uint32) money.Rate {
+	var ceilingsKbps [config.MaxDeviceClassCount]uint32
+	ceilingsKbps[key.device] = kbps
+	rate := l.computeMemberRate(key, channel, &message.GroupDecision{CeilingsKbps: ceilingsKbps[:]})
+	if rate <= l.controller.model.ComputeManifestRate(channel, key.pop, 0) || l.getTopology().Deployment.Steering.Mode == config.ModeShadow {
+		return 0
+	}
+	return rate
+}
+
+// computeCeilingRate returns the highest computeChannelRate.
 func (l *leader) computeCeilingRate(key popDevice, kbps uint32) (highestRate money.Rate) {
-	t := l.getTopology()
-	decision := newCeilingDecision(key.device, kbps, nil)
-	for channel := range topology.ChannelID(len(t.Channels)) {
-		rate := l.computeMemberRate(key, channel, decision)
-		if rate > l.controller.model.ComputeManifestRate(channel, key.pop, 0) && t.Deployment.Steering.Mode != config.ModeShadow {
-			highestRate = max(highestRate, rate)
-		}
+	for channel := range topology.ChannelID(len(l.getTopology().Channels)) {
+		highestRate = max(highestRate, l.computeChannelRate(key, channel, kbps))
 	}
 	return highestRate
 }
 
 // findAffordableKbps returns the highest ceiling for which computeCeilingRate is at most rate.
 func (l *leader) findAffordableKbps(key popDevice, rate money.Rate) uint32 {
-	return uint32(sort.Search(group.Unlimited, func(lowerKbps int) bool { return l.computeCeilingRate(key, uint32(lowerKbps)+1) > rate }))
+	kbps := group.Unlimited
+	for channel := range topology.ChannelID(len(l.getTopology().Channels)) {
+		isTooCostly := func(kbps int) bool { return l.computeChannelRate(key, channel, uint32(kbps)) > rate }
+		if isTooCostly(kbps) {
+			kbps = sort.Search(kbps, isTooCostly) - 1
+		}
+	}
+	return uint32(kbps)
 }
 
 // buildListedRates returns the costs on pop under next and previous, which may be nil. A cut saves nothing until an edge has it.

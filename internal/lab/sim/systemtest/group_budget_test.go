@@ -38,9 +38,10 @@ func (s *system) scheduleNextCap(at clock.Millis, factor float64) {
 	})
 }
 
-// requireSecondBill requires that the second window bills from minShare to all of its cap, which is capFactor times the first.
-func requireSecondBill(t *testing.T, result *report.Report, capFactor, minShare float64) {
+// requireSecondBill requires that the second window bills over half, and at most all, of its cap, which is capFactor times the first.
+func requireSecondBill(t *testing.T, result *report.Report, capFactor float64) {
 	t.Helper()
+	const minShare = 0.55
 	if share := result.Windows[1].SpendRatio / capFactor; share < minShare || share > 1 {
 		t.Errorf("the second window bills %.2f of its cap, expected %.2f to 1:\n%s", share, minShare, result.FormatSummary())
 	}
@@ -57,7 +58,7 @@ func TestLowerCapCutsGroupsWithoutAPlan(t *testing.T) {
 			s := startSystem(t, newGroupScenario(scenario.PlayerShares{Standard: 1}, 2.4), engine.Options{})
 			disable(s)
 			s.scheduleNextCap(90*second, 0.25)
-			requireSecondBill(t, s.requirePromises(), 0.25, 0.55)
+			requireSecondBill(t, s.requirePromises(), 0.25)
 		})
 	}
 }
@@ -82,7 +83,7 @@ func TestPassiveGroupsStayWithinTheCapBehindALateMeter(t *testing.T) {
 	world.Audience.Curve = scenario.Curve{{Fraction: 0}, {At: 90 * time.Second, Fraction: 1}}
 	unannounced := func(d *config.Deployment) { d.Regions[0].ExpectedViewers = 0 }
 	result := startSystem(t, world, engine.Options{EditDeployment: unannounced}).requirePromises()
-	requireSecondBill(t, result, 1, 0.55)
+	requireSecondBill(t, result, 1)
 	if result.RefusedJoinRatio > 0.05 {
 		t.Errorf("expected at most 5%% of the joins to be refused:\n%s", result.FormatSummary())
 	}
@@ -95,7 +96,7 @@ func TestLowerCapRepricesPassiveMembers(t *testing.T) {
 	s := startSystem(t, world, engine.Options{})
 	s.scheduleNextCap(60*second, 0.25)
 	result := s.requirePromises()
-	requireSecondBill(t, result, 0.25, 0.55)
+	requireSecondBill(t, result, 0.25)
 	if stallRatio := computeMean(result, 80, 240, getStallRatio); stallRatio > 0.002 {
 		t.Errorf("the stall ratio after the cut is %.4f, expected at most 0.002", stallRatio)
 	}
@@ -122,7 +123,7 @@ func TestMembersOfUnreachableShardsStayInTheAudience(t *testing.T) {
 	world.Conditions.SegmentSizeSigma = 0
 	s := startSystem(t, world, engine.Options{})
 	s.scheduleFault(110*second, 60*second, (*cluster.Process).Kill, config.RoleController)
-	requireSecondBill(t, s.requirePromises(), 1, 0.55)
+	requireSecondBill(t, s.requirePromises(), 1)
 }
 
 func TestRemovalOfSharedPlaylistsNeedsTheMoneyOfTheTopRung(t *testing.T) {
@@ -163,7 +164,7 @@ func TestPausedPassiveMembersReturnWithinTheCap(t *testing.T) {
 	world.Duration, world.Budget.Window = 10*time.Minute, 5*time.Minute
 	world.Events = []scenario.Event{{At: 320 * time.Second, For: 2 * time.Minute, Type: scenario.EventPause, Cohorts: "*/*/*", Fraction: 0.6}}
 	world.Conditions.SegmentSizeSigma = 0
-	requireSecondBill(t, startSystem(t, world, engine.Options{}).requirePromises(), 1, 0.55)
+	requireSecondBill(t, startSystem(t, world, engine.Options{}).requirePromises(), 1)
 }
 
 // The meter has shown that most members play far below their ceiling, and shows the cut only near the end of its window.
