@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
@@ -184,4 +185,27 @@ func TestPassivePlayersThatOutstayTheOthersCountAsSpendUntilAReading(t *testing.
 		}
 	}
 	requireWithin(t, "counted spend / bill", w.computeCountedShare(), 0.97, 1.3)
+}
+
+// A passive and a standard player join every 2 s. The former stay, the latter leave after 20 s, and no meter has a reading yet.
+func TestStreamOfPassivePlayersThatOutstayTheOthersStaysWithinTheCap(t *testing.T) {
+	t.Parallel()
+	options := newUngatedOptions(player.Passive, 100, 3000)
+	options.window, options.arePopsSilent = 10*time.Minute, true
+	w := newWorld(t, options)
+	w.propose, w.viewers = proposeLowestRung, nil
+	w.afterStep = func() {
+		for _, v := range w.viewers {
+			v.reachesNoEdge = v.kind == player.Passive && v.path != topology.NoPop
+		}
+	}
+	for seconds := 2.0; seconds <= 600; seconds += 2 {
+		for _, kind := range []player.Kind{player.Passive, player.Standard} {
+			w.kinds = []player.Kind{kind}
+			w.addViewers(1)
+		}
+		w.viewers = slices.DeleteFunc(w.viewers, func(v *viewer) bool { return v.kind == player.Standard && v.id+20 <= w.lastSessionID })
+		w.runUntil(seconds)
+	}
+	require.ExpectedFailure(t, "passive_stream_behind_late_meter", `spend ratio is [12]\.`, checkRange("spend ratio", w.computeSpendRatio(0), 0, 1))
 }
