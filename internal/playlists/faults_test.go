@@ -147,6 +147,26 @@ func TestStandbyKeepsTheCDNFromASlowPackager(t *testing.T) {
 	})
 }
 
+func TestSlowPackagerServesAFirstRequestItselfUnlessURIsCouldChange(t *testing.T) {
+	runLiveFixture(t, func(t *testing.T, f *liveFixture) {
+		f.request("g0-0-0-0", "/unknown.m3u8")
+		f.server.problemAt = time.Time{}
+		f.delay.Store(int64(900 * time.Millisecond))
+		for _, c := range []struct {
+			path, problem string
+			status        int
+		}{
+			{"/live/stream.m3u8", "", http.StatusNotFound}, {lowPath, "", http.StatusNotFound},
+			{"/dash/stream.mpd", "has not answered for", http.StatusNotFound}, {highPath, "try again", http.StatusInternalServerError},
+		} {
+			if status, body := f.request("g0-0-0-0", c.path); status != c.status {
+				t.Errorf("%s got status %d, expected %d: %s", c.path, status, c.status, body)
+			}
+			f.expectProblem(c.problem)
+		}
+	})
+}
+
 func TestBriefFailureOfThePackagerChangesNoURI(t *testing.T) {
 	for _, path := range []string{lowPath, highPath} {
 		// The status 200 has an empty body.

@@ -113,10 +113,17 @@ func (r *rendering) readPlaylist(path string) fileVersion {
 // readRequestedPlaylist returns the last good version while that is recent.
 func (r *rendering) readRequestedPlaylist() (string, error) {
 	version := r.readPlaylist(r.path)
-	if !version.isRecent() {
+	switch {
+	case version.isRecent():
+		return version.text, nil
+	case version.err != nil || len(r.playlist.Ladder) > 1:
 		return "", cmp.Or(version.err, errReading)
+	case r.playlist.Ladders[0][0].Playlist == "":
+		// A player may not retry its first request, and an MPD lists no URL that must stay.
+		return "", fmt.Errorf("%w: the packager has not answered for %s within %v", errNotShared, r.path, renderTimeout)
+	default:
+		return "", errNeedsNoCeiling
 	}
-	return version.text, nil
 }
 
 // hasExpectedNumbers reports whether each wildcard of the path stands for a manifest_kbps of the session API.
@@ -177,7 +184,9 @@ func (r *rendering) limitMediaPlaylist(text string) (string, error) {
 	}
 	ceilingsKbps := r.listCeilings(records)
 	minCount := min(len(ceilingsKbps), getMinListedCount(playlist))
-	ceilingsKbps = r.limitOversizedSegments(playlist, index, records, ceilingsKbps)
+	if ceilingsKbps = r.limitOversizedSegments(playlist, index, records, ceilingsKbps); len(ceilingsKbps) < minCount {
+		return "", errReadingSizes
+	}
 	if ceilingsKbps, err = r.readLowerPlaylists(playlist, ceilingsKbps); err != nil {
 		return "", err
 	}

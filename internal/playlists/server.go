@@ -102,15 +102,15 @@ func (s *Server) ServePlaylist(writer http.ResponseWriter, request *http.Request
 }
 
 func (s *Server) refuseRequest(writer http.ResponseWriter, err error) {
-	if !errors.Is(err, errNotInStreamMap) {
+	if !errors.Is(err, errNotInStreamMap) && !errors.Is(err, errNeedsNoCeiling) {
 		s.recordProblem("serves no shared playlist, so the CDN takes it from its next origin: " + err.Error())
 	}
-	// After a 502, nginx would stop asking this edge for any playlist.
+	// After a 502 or a 503, nginx would stop asking this edge for any playlist.
 	status := http.StatusInternalServerError
-	switch isReading := errors.Is(err, errReading); {
-	case isReading && s.source == SourceStandby:
+	switch {
+	case errors.Is(err, errReading) && s.source == SourceStandby:
 		status = RetryStatus
-	case isReading:
+	case errors.Is(err, errReadingSizes):
 		status = http.StatusServiceUnavailable
 	case errors.Is(err, errNotShared):
 		status = http.StatusNotFound

@@ -1,4 +1,4 @@
-# Fixes of the generated configurations and of shared playlists caused five faults
+# Fixes of the generated configurations and of shared playlists caused six faults
 
 Found by an independent model-run test of those fixes, before any release.
 
@@ -9,9 +9,10 @@ Found by an independent model-run test of those fixes, before any release.
 | nginx refused a PoP's name of 45 characters. | The key of a `map` must fit a hash bucket. | The keys are regular expressions. |
 | One failing playlist made nginx stop asking all edges. | The edges answered 502, which counts against a server. | They answer 500. |
 | A hung rendition gave 507 for the higher ones. | Its failure counted only from a download's timeout. | It counts from the first download that has not succeeded. |
+| Behind a packager that takes 0.9 s, each joiner got 507 for its manifest. | Any file that had not been read yet got that. | Only a video playlist with a lower rendition does, and an edge answers 500 for it. The others come from the packager. |
 
 The first tests had checked what a viewer gets, and not what the log then says.
 
 **Cost.** After a 500, nginx asks the standby and no second edge.
 
-**Tests.** `TestSharedHostGetsEachRegionsPlaylistsFromTheFirstOriginThatAnswers`, `TestCachesFollowALiveOrigin`, `TestLastingFailureOfThePackagerIsReported`, `TestHungRenditionIsReplacedWithoutAnError`.
+**Tests.** `TestSharedHostGetsEachRegionsPlaylistsFromTheFirstOriginThatAnswers`, `TestCachesFollowALiveOrigin`, `TestLastingFailureOfThePackagerIsReported`, `TestSlowPackagerServesAFirstRequestItselfUnlessURIsCouldChange`, `TestHungRenditionIsReplacedWithoutAnError`.

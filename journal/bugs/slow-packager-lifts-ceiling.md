@@ -12,7 +12,7 @@ A standby that has no version yet answers 507, which the generated configuration
 **A wrong first try.** The standby also answered 507 while it read the sizes of old segments, which failed the first request of 5 cases, and would stall all viewers of a long DVR window. It now lists those segments without their sizes. An independent model-run test found the earlier form of this too: with a window of 4 h, a standby's 503 changed 81 URLs.
 The newest sizes are read first, in a queue of their own.
 
-**Cost.** Behind a slow packager, a playlist is about 1 s older. Each edge reads a playlist once a second for 15 s after its last request. A player can get a 507 when a standby takes over from a slow packager.
+**Cost.** Behind a slow packager, a playlist is about 1 s older. Each edge reads a playlist once a second for 15 s after its last request. If the packager takes over 0.7 s, the first request for a video playlist that nobody has played for 15 s gets 507.
 
 **Open.** If the ceiling's rendition is missing for over 1.5 target durations and then returns with those segments, a server that saw no outage lists other URLs. Only a committed record of the outage could prevent that.
 Until a standby has read a long window's sizes, it lists the older oversized segments at their ceiling.
