@@ -38,7 +38,10 @@ func (tr *trial) grantSeats() {
 	edges, seller := tr.Cluster.ListProcesses(config.RoleEdge), tr.Cluster.ListProcesses(config.RoleController)[0].ID
 	tr.Cluster.AddInterceptor(func(m *cluster.Message) {
 		if slices.Contains(edges, m.From) {
-			credit := &message.Credit{Incarnation: m.Header.Incarnation, RequestMs: m.Header.SentAtMs, SeatRate: int64(roletest.AmpleRate), MaxSeatRate: int64(roletest.AmpleRate)}
+			credit := &message.Credit{
+				Incarnation: m.Header.Incarnation, RequestMs: m.Header.SentAtMs, SliceUntilMs: m.Header.SentAtMs,
+				SeatRate: int64(roletest.AmpleRate), MaxSeatRate: int64(roletest.AmpleRate),
+			}
 			m.From.Submit(cluster.CallFunc(func(now clock.Millis, n *node.Node) { n.Core().Receive(now, seller, credit) }))
 		}
 	})

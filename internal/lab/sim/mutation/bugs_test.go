@@ -16,7 +16,7 @@ var (
 	acceptAnyAge      = edit{"edge/leases.go", "now-clock.Millis(batch.TelemetryOldestMs) > telemetry.MaxUsableAge", "false"}
 	ignoreCredit      = edit{"edge/spendlimit/supplier.go", "l.pool.addCredit(schedule)", "l.pool.addCredit(spending.NewConstant(1 << 40))"}
 	ignoreSeats       = edit{"edge/spendlimit/seats.go", "if seatRate <= l.seats.sumRates() ||", "if true ||"}
-	neverUnconfirm    = edit{"controller/plan.go",
+	neverUnconfirm    = edit{"controller/freeze.go",
 		"now-clock.Millis(l.price.GetIssuedAtMs()) <= confirmationTimeout", "l.price != nil"}
 	acceptAnyClock     = edit{"protocol/player/clocks.go", "if id == c.Own {", "if true {"}
 	forgetSilentShards = edit{"ledger/round.go", "fixed = append(fixed, a.getTotal())", ""}
