@@ -66,7 +66,7 @@ func (l *leadership) fundGroups(state *State, now clock.Millis, totals []spendin
 	if l.unfundedRate = 0; total.topRate == 0 {
 		return groupRates{}, 0
 	}
-	forecastCount := l.forecastViewerCount(now, state.model, groupGrowthLength, 0)
+	forecastCount := l.forecastViewerCount(now, state.model, l.measureGroupGrowth()*groupGrowthLength.Seconds(), 0)
 	if total.count < 1 {
 		// An audience can appear faster than a cut takes effect.
 		forecastCount = max(forecastCount, float64(state.model.ExpectedViewerCount))
@@ -102,6 +102,14 @@ func (l *leadership) fundGroups(state *State, now clock.Millis, totals []spendin
 		a.RaisedRate = max(a.RaisedRate, int64(a.manifestRate+raiseRate))
 	}
 	return rates, a.sumRates() - s.audienceRate
+}
+
+// measureGroupGrowth is measureGrowth with the members that do not report, and at least 0.
+func (l *leadership) measureGroupGrowth() float64 {
+	first, last := l.recentRounds[0], l.recentRounds[len(l.recentRounds)-1]
+	growth := l.measureGrowth()
+	reportedGrowth := growth * min(1, numeric.DivideOrZero(float64(last.viewerCount), l.getViewerCount()))
+	return max(0, growth, reportedGrowth+(last.memberCount-first.memberCount)/spending.GrowthPeriod.Seconds())
 }
 
 // findRequestedRate returns the highest ListedRates.RequestedRate of the reachable shards.

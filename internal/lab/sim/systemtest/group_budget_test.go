@@ -192,3 +192,36 @@ func TestCutOfMembersBelowTheirCeilingStaysWithinTheCap(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "cut_saves_less_than_counted", `the ledger's bound for the seconds`, violation)
 }
+
+func TestMembersThatReportAgainCountOnce(t *testing.T) {
+	t.Parallel()
+	for _, meterDelay := range []time.Duration{2 * time.Second, time.Minute} {
+		t.Run(meterDelay.String(), func(t *testing.T) {
+			t.Parallel()
+			world := newGroupScenario(scenario.PlayerShares{Standard: 1}, 0.6)
+			world.Budget.Window, world.Conditions.MeterDelay, world.Conditions.SegmentSizeSigma = time.Hour, meterDelay, 0
+			s := startSystem(t, world, engine.Options{})
+			s.scheduleFreeze(70 * second)
+			s.scheduleFault(80*second, 40*second, (*cluster.Process).Kill, config.RoleController)
+			result := s.requirePromises()
+			if before, after := computeMean(result, 72, 80, getBitrate), computeMean(result, 220, 240, getBitrate); after < 0.95*before {
+				t.Errorf("an outage of the shards took the frozen groups from %.0f to %.0f kbit/s", before, after)
+			}
+		})
+	}
+}
+
+func TestRampOfPassiveMembersRaisesNoForecastAboveTheCap(t *testing.T) {
+	t.Parallel()
+	world := newGroupScenario(scenario.PlayerShares{Passive: 1}, 0.6)
+	world.Duration, world.Budget.Window = time.Minute, time.Hour
+	s := startSystem(t, world, engine.Options{})
+	for at := 5 * second; at < 50*second; at += second {
+		s.RunUntil(at)
+		status, _ := s.Cluster.FindLeader(config.RoleLedger, 0).GetNode().Core().(*ledger.Ledger).GetWindowStatus(0)
+		if status.Cap == 0 || status.Forecast > status.Cap {
+			t.Fatalf("at %d ms, the forecast is %d micro-dollars and the cap %d", at, status.Forecast, status.Cap)
+		}
+	}
+	s.requirePromises()
+}
