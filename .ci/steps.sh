@@ -97,9 +97,19 @@ report_failures() {
   echo "== Summary, after $SECONDS s. The logs and records are in $output_directory."
   for name in "${failures[@]}"; do
     echo "== FAILED: $name"
-    { filter_log "$name" | grep -E -e '--- FAIL|^panic|^FAIL.|expected|violations\)|finds no' || filter_log "$name" | tail; } | sed -n 1,20p
+    summarize_log "$name"
   done
   return 1
 }
 
 filter_log() { grep -Ev '^(ok |\? |=== )|--- PASS|expected failure, known issue' "$output_directory/$1.log" | cut -c 1-600; }
+
+# summarize_log NAME prints a short log whole. go test puts an assertion after its FAIL line, or with -v before it.
+summarize_log() {
+  local max_line_count=30 lines
+  lines=$(filter_log "$1")
+  if (($(wc -l <<<"$lines") > max_line_count)); then
+    lines=$(grep --context 1 -E -e '--- FAIL|^panic|expected|violations\)|finds no' <<<"$lines" || tail <<<"$lines")
+  fi
+  head -n "$max_line_count" <<<"$lines"
+}
