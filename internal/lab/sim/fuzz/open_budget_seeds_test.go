@@ -55,15 +55,7 @@ func TestHiddenMeterLagCommitsAtMostItsBytesTwice(t *testing.T) {
 // In these plans, a node also once learned late that its clock was wrong.
 func TestCreditReturnsAfterTheRestartOfAnEdge(t *testing.T) {
 	t.Parallel()
-	violations := collectViolations(t, "the edges hold a rate of", addRetiredPopPlans(listIdealPlans(95904)))
-	require.ExpectedFailure(t, "repeated_kills_strand_credit", `the edges hold a rate of`, violations)
-	for line := range strings.Lines(fmt.Sprint(violations)) {
-		_, figures, _ := strings.Cut(line, "the edges hold a rate of ")
-		var heldRate, usableRate float64
-		if _, err := fmt.Sscanf(figures, "%f, and could use %f", &heldRate, &usableRate); err != nil || heldRate < 0.45*usableRate {
-			t.Errorf("%s: expected at least 45%% of the usable rate", line)
-		}
-	}
+	require.NoError(t, collectViolations(t, "the edges hold a rate of", addRetiredPopPlans(listIdealPlans(95904))))
 }
 
 func TestGrantsFitTheCreditAfterAPriceCut(t *testing.T) {
