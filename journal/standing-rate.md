@@ -26,6 +26,20 @@ The last option, without the new order, which it did not need.
 - When the account ends, its seats and its standing rate become silent floors, since joiners may have taken them. Without that, the analysis saw 277 viewers admitted where 274 fit.
 - The standing rate is what another doubling and 30 min of departures need, up to 80% of the free rate. The analysis always gave it that 80%, so a dead shard with a small audience held most of the cap.
 
+## Results
+
+`steer sim` with field conditions. The first column is seed 1 at 76bc04d9. The second is seeds 1 to 5 with the standing rate and [the new charges](bugs/issued-money-forgotten.md), unless it names one. No bill passed the cap.
+
+| Event | Before | After |
+|---|---|---|
+| Sessions of 10 min, and the ledger away for 10 min: refused joins; stalls | 12.3%; 28,939 ppm | none; 46 to 65 ppm |
+| The same across a window's end, seed 1 | not run | none; 64 ppm |
+| `fifty-shards-cut-off`: refused joins; stalls | 1.1%; 390 ppm | none; 53 to 61 ppm |
+| Its worst 10 s, seed 1 | 1,178 kbit/s | 1,081 kbit/s |
+| Sessions of 3 min behind meters that are 15 min late: refused joins | none | none to 0.2% |
+| `match.yaml`, seed 1: stalls; the second hour's spend | 821 ppm; 93.0% | 833 ppm; 92.5% |
+| One of two shards is dead for a window's last 25 min, seed 1: refused joins; spend | none; 96.5% | 0.03%; 96.1% |
+
 ## What failed
 
 - Converting an expired account in a new leader's first round. After a stop of the whole cluster the shards ask a few seconds later, and 54% of the next event's joins were refused. The ledger now waits 15 s.
