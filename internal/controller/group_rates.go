@@ -31,12 +31,12 @@ func newCeilingDecision(device int, kbps uint32, limits []*message.GroupLimit) *
 }
 
 // computeChannelRate returns the money that the ceiling kbps needs for a member of the groups of key on channel. The lowest rung needs
-// none, since seats pay for that, and shadow mode has no members.
+// none, since seats pay for that.
 func (l *leader) computeChannelRate(key popDevice, channel topology.ChannelID, kbps uint32) money.Rate {
 	var ceilingsKbps [config.MaxDeviceClassCount]uint32
 	ceilingsKbps[key.device] = kbps
 	rate := l.computeMemberRate(key, channel, &message.GroupDecision{CeilingsKbps: ceilingsKbps[:]})
-	if rate <= l.controller.model.ComputeManifestRate(channel, key.pop, 0) || l.getTopology().Deployment.Steering.Mode == config.ModeShadow {
+	if rate <= l.controller.model.ComputeManifestRate(channel, key.pop, 0) {
 		return 0
 	}
 	return rate
@@ -73,13 +73,17 @@ func (l *leader) buildListedRates(now clock.Millis, pop topology.PopID, previous
 	}
 	for device := range t.Deployment.DeviceClasses {
 		key := popDevice{pop, device}
+		var deviceRate int64
 		for channel := range topology.ChannelID(len(t.Channels)) {
-			rate := int64(max(l.computeMemberRate(key, channel, previous), l.computeMemberRate(key, channel, next)))
-			listed.HighestRate = max(listed.HighestRate, rate)
-			if now-l.groups.requestedAt[key] <= maxInputAge {
-				listed.LowestRate = min(cmp.Or(listed.LowestRate, math.MaxInt64), rate)
-			}
+			deviceRate = max(deviceRate, int64(l.computeMemberRate(key, channel, previous)), int64(l.computeMemberRate(key, channel, next)))
+		}
+		listed.HighestRate = max(listed.HighestRate, deviceRate)
+		if now-l.groups.requestedAt[key] <= maxInputAge {
+			// A member below this rate, by its channel's ladder or by a limit, does not follow a raise of the ceiling.
+			rate := max(deviceRate, int64(l.computeCeilingRate(key, group.GetCeiling(next, device))))
+			listed.LowestRate = min(cmp.Or(listed.LowestRate, math.MaxInt64), rate)
 		}
 	}
+	listed.LowestRate = min(listed.LowestRate, listed.HighestRate)
 	return listed
 }

@@ -1133,7 +1133,7 @@ func (x *SliceRequest) GetListed() []*ListedRates {
 type ListedRates struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pop   uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
-	// lowest_rate considers only the device classes whose playlists are requested. It is 0 if there is none.
+	// lowest_rate considers only the ceilings of the device classes whose playlists are requested. It is 0 if there is none.
 	LowestRate  int64 `protobuf:"varint,2,opt,name=lowest_rate,json=lowestRate,proto3" json:"lowest_rate,omitempty"`
 	HighestRate int64 `protobuf:"varint,3,opt,name=highest_rate,json=highestRate,proto3" json:"highest_rate,omitempty"`
 	// requested_rate is the funded_group_rate that the shard's next raise needs, or 0.

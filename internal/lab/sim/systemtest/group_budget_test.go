@@ -225,3 +225,29 @@ func TestRampOfPassiveMembersRaisesNoForecastAboveTheCap(t *testing.T) {
 	}
 	s.requirePromises()
 }
+
+func TestShadowModeKeepsEarlierMembersWithinTheCap(t *testing.T) {
+	t.Parallel()
+	world := newGroupScenario(scenario.PlayerShares{Standard: 0.5, Passive: 0.5}, 0.6)
+	world.Conditions.SegmentSizeSigma = 0
+	s := startSystem(t, world, engine.Options{})
+	s.scheduleChange(100*second, func(d *config.Deployment) { d.Steering.Mode = config.ModeShadow })
+	requireSecondBill(t, s.requirePromises(), 1)
+}
+
+// No session reports, so only the meters show that the sessions are short.
+func TestUnwatchedLowChannelDoesNotLowerTheGroups(t *testing.T) {
+	t.Parallel()
+	world := newGroupScenario(scenario.PlayerShares{Passive: 1}, 1)
+	world.Budget.Window, world.Audience.PeakViewers, world.Audience.MeanSession = time.Hour, 60, 30*time.Second
+	world.Conditions.MeterDelay, world.Conditions.SegmentSizeSigma = 2*time.Second, 0
+	measureKbps := func(ladderKbps []int) float64 {
+		addChannel := func(d *config.Deployment) {
+			d.Channels = []config.Channel{{Name: "sport", LadderKbps: world.LadderKbps}, {Name: "radio", LadderKbps: ladderKbps}}
+		}
+		return computeMean(startSystem(t, world, engine.Options{EditDeployment: addChannel}).requirePromises(), 180, 240, getBitrate)
+	}
+	if kbps, expectedKbps := measureKbps([]int{64, 128}), measureKbps(world.LadderKbps); kbps < 0.9*expectedKbps {
+		t.Errorf("the bitrate is %.0f kbit/s beside the low channel, expected about %.0f", kbps, expectedKbps)
+	}
+}
