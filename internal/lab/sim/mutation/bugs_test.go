@@ -38,6 +38,8 @@ var plantedBugs = []mutation{
 	{"tokens at a boundary count in one window", checker.Budget, []edit{{"ledger/promise.go", "backlogLength: getBacklogLength(model)", "backlogLength: 0"}}},
 	{"refund omits the tokens and the time since the checkpoint", checker.Budget, []edit{
 		{"ledger/round.go", "meterBound := s.spent + tokens + sumIntegrals(totals, l.meter.checkpoint, from)", "meterBound := s.spent"}}},
+	{"sold credit becomes seats", checker.Budget, []edit{
+		{"controller/escrow/seller.go", "seatLimit += min(withheldRate, unsoldRate)", "seatLimit += withheldRate + 0*unsoldRate"}}},
 	{"floors are not reserved", checker.Budget, []edit{{"ledger/audience.go", "return a.floorRate + max(", "return max("}}},
 	{"lowered cap is never pending", checker.Budget, []edit{{"ledger/status.go", "ledger.IsCapPending = ", "ledger.IsCapPending = false && "}}},
 	{"price rise leaves the credit as it is", checker.Budget, []edit{{"ledger/terms.go", "factor *= rise.GetCreditFactor()", "_ = rise"}}},
