@@ -55,3 +55,7 @@ Each planted one bug with `go build -overlay` or `go test -overlay`.
 | 2 | `Seller.sell` withholds nothing once the ledger is back | 300 seeds pass, and so do the two tests of the seller's limits and four tests of outages. |
 | 3 | `Seller.sell` also sells as credit what it has sold as seats | 300 seeds pass. `TestSeatsReplaceUnsoldCreditOnlyWithoutTheLedger` fails. |
 | 4 | `Seller.sell` also sells as seats what it has sold as credit | Seeds 4 and 17 fail. |
+
+## After the review
+
+The three unjustified changes were undone. The oracle follows each slice to its end, and finds the trial's uncounted rate. `TestFirstSliceAfterAnOutageWithholdsTheSeatsThatReplacedCredit` fails without what the seller withholds, and the planted bugs include the third trial. The expected failure has an upper limit of 1.5.
