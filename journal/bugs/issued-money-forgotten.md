@@ -24,6 +24,7 @@ Neither noise nor sessions that report again count as a failover to a late meter
 - Charging the seats until every PoP had a reading. An unused premium PoP without a meter then cost 5% of a window after the death of one edge. Such a PoP now prolongs only the reserve.
 - Taking a counter for stuck while any grant was sold for its PoP. The remembered sales of dead edges then kept their whole pools counted beside an idle premium PoP, in fuzz seed 647. Only sessions that report, or that are still missing, do so now.
 - Counting the demand that dead edges' credit leaves unpaid as a surplus for spare seats. The edges held 41 to 45% of the credit that they could use in fuzz seed 95904, and 48% before. That demand is no surplus now, and the seed passes.
+  Seed 1597, with windows of 30 s and meters a minute late, then began to show `repeated_kills_strand_credit`, and is open.
 - Restoring a paused floor for the current idle length. The joiners had shortened that, and the bill was 102%.
 
 **Not covered.** Passive joiners of an edge that is cut off, and then replaced within 75 s, are unknown until a meter shows them. If a PoP has never had a meter, floors without a PoP count only up to the peak of those that report.

@@ -58,6 +58,13 @@ func TestCreditReturnsAfterTheRestartOfAnEdge(t *testing.T) {
 	require.NoError(t, collectViolations(t, "the edges hold a rate of", addRetiredPopPlans(listIdealPlans(95904))))
 }
 
+// Both edges restart in a window of 30 s, whose meters are a minute late. The credit of their predecessors stays reserved.
+func TestCreditReturnsAfterRestartsBehindLateMeters(t *testing.T) {
+	t.Parallel()
+	violations := collectViolations(t, "the edges hold a rate of", []*Plan{NewPlan(1597)})
+	require.ExpectedFailure(t, "repeated_kills_strand_credit", `the edges hold a rate of [1-9]`, violations)
+}
+
 func TestGrantsFitTheCreditAfterAPriceCut(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, collectViolations(t, "has granted a rate", []*Plan{NewPlan(949)}))
