@@ -74,12 +74,14 @@ func (l *leadership) fundGroups(state *State, now clock.Millis, totals []spendin
 	current := &s.budgets[0]
 	capRate := min(l.computeAffordableRate(state, now), max(0, current.getFreeMoney()).RateOver(current.until-current.from))
 	limit, target := state.GetSettings().GetCap(current.window)
+	targetRate := capRate.Scale(numeric.DivideOrZero(target, limit))
+	// The members that may count twice cause no cut, and permit no raise.
+	lastingWeight := max(0, total.weight-l.meter.measureDuplicateWeight(s.reported))
 	rates = groupRates{
-		maxRate:    l.computeGroupRate(state.model, capRate, 0),
-		targetRate: l.computeGroupRate(state.model, capRate.Scale(numeric.DivideOrZero(target, limit)), forecastCount),
+		maxRate: l.computeGroupRate(state.model, capRate, lastingWeight, 0), targetRate: l.computeGroupRate(state.model, targetRate, lastingWeight, forecastCount),
 	}
 	// A raise that no shard makes would take the money of the spare seats. Where that is ample, none needs a round trip.
-	requestedRate := rates.targetRate
+	requestedRate := l.computeGroupRate(state.model, targetRate, total.weight, forecastCount)
 	if requestedRate < total.topRate {
 		requestedRate = min(requestedRate, l.findRequestedRate(now))
 	}
@@ -122,9 +124,9 @@ func (l *leadership) findRequestedRate(now clock.Millis) (rate money.Rate) {
 	return rate
 }
 
-// computeGroupRate returns the cost of a group's rung at which its members spend their share of totalRate, in an audience of at least
+// computeGroupRate returns the cost of a group's rung at which members of weight spend their share of totalRate, in an audience of at least
 // forecastCount. It is at least 1.
-func (l *leadership) computeGroupRate(model *spending.CostModel, totalRate money.Rate, forecastCount float64) money.Rate {
+func (l *leadership) computeGroupRate(model *spending.CostModel, totalRate money.Rate, weight, forecastCount float64) money.Rate {
 	s, a := &l.settlement, &l.audience
 	total := s.members.sum()
 	// One more member of full weight stands for the next joiner.
@@ -136,5 +138,5 @@ func (l *leadership) computeGroupRate(model *spending.CostModel, totalRate money
 	if !model.Topology.Deployment.Budget.ReservesWorstCase {
 		memberRate = min(memberRate, availableRate-a.floorRate-max(0, a.measuredRate+s.usage.unconfirmedRate-total.rate))
 	}
-	return max(1, memberRate.Scale(1/(total.weight+joinerCount)))
+	return max(1, memberRate.Scale(1/(weight+joinerCount)))
 }

@@ -12,6 +12,7 @@ import (
 const offsetMemory = 2 * offsetLength
 
 // missingMembers is the number of members of groups that had joined, and neither reported nor counted as unseen, at a checkpoint.
+// Members that report at two edges lower it.
 type missingMembers struct {
 	at    clock.Millis
 	count float64
@@ -20,7 +21,7 @@ type missingMembers struct {
 // countReturnedMembers sets the returnedRate of each PoP. The meters show members that play without their edge or shard as unseen spend,
 // and go on showing that after those report again.
 func (m *meter) countReturnedMembers(reported *message.Audience) {
-	count := max(0, m.maxMemberCount-float64(reported.ManifestCount)-m.sumUnseenMembers())
+	count := m.maxMemberCount - float64(reported.ManifestCount) - m.sumUnseenMembers()
 	m.missingPeaks = append(slices.DeleteFunc(m.missingPeaks, func(peak missingMembers) bool {
 		return peak.count <= count || peak.at < m.checkpoint-maxMeterWait-offsetMemory
 	}), missingMembers{m.checkpoint, count})
@@ -32,9 +33,23 @@ func (m *meter) countReturnedMembers(reported *message.Audience) {
 			continue
 		}
 		pop := &m.pops[use.Pop]
-		from := min(pop.getMeteredAt(), m.checkpoint) - offsetMemory
-		peak := m.missingPeaks[slices.IndexFunc(m.missingPeaks, func(peak missingMembers) bool { return peak.at >= from })]
-		returnedCount := (peak.count - count) * numeric.DivideOrZero(use.MemberCount, reported.ManifestCount)
+		peakCount := m.findMissingPeak(min(pop.getMeteredAt(), m.checkpoint) - offsetMemory)
+		returnedCount := (max(0, peakCount) - max(0, count)) * numeric.DivideOrZero(use.MemberCount, reported.ManifestCount)
 		pop.usage.returnedRate = min(max(0, pop.usage.offsetRate), returnedCount*float64(pop.usage.listedRate))
 	}
+}
+
+// findMissingPeak returns the highest count of missingPeaks since from, which is at most the checkpoint.
+func (m *meter) findMissingPeak(from clock.Millis) float64 {
+	return m.missingPeaks[slices.IndexFunc(m.missingPeaks, func(peak missingMembers) bool { return peak.at >= from })].count
+}
+
+// measureDuplicateWeight returns the reported weight that has appeared within duplicateLength without an arrival. A member that changes its
+// edge counts at both for that long.
+func (m *meter) measureDuplicateWeight(reported *message.Audience) (weight float64) {
+	for _, use := range reported.Pops {
+		weight += use.MemberWeight
+	}
+	duplicateCount := m.findMissingPeak(m.checkpoint-duplicateLength) - m.findMissingPeak(m.checkpoint)
+	return weight * min(1, numeric.DivideOrZero(duplicateCount, float64(reported.ManifestCount)))
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/lab/require"
@@ -13,6 +15,8 @@ import (
 	"kiwara.example/steer/internal/lab/sim/report"
 	"kiwara.example/steer/internal/lab/sim/scenario"
 	"kiwara.example/steer/internal/ledger"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -249,5 +253,27 @@ func TestUnwatchedLowChannelDoesNotLowerTheGroups(t *testing.T) {
 	}
 	if kbps, expectedKbps := measureKbps([]int{64, 128}), measureKbps(world.LadderKbps); kbps < 0.9*expectedKbps {
 		t.Errorf("the bitrate is %.0f kbit/s beside the low channel, expected about %.0f", kbps, expectedKbps)
+	}
+}
+
+// A simulated edge hands its players over too quickly to count many of them twice.
+func TestMembersThatChangeTheirEdgeCauseNoCut(t *testing.T) {
+	t.Parallel()
+	world := newGroupScenario(scenario.PlayerShares{Standard: 1}, 0.6)
+	world.Duration, world.Budget.Window, world.Conditions.SegmentSizeSigma = 2*time.Minute, time.Hour, 0
+	s := startSystem(t, world, engine.Options{})
+	s.scheduleFreeze(70 * second)
+	s.Cluster.AddInterceptor(func(m *cluster.Message) {
+		if request, isRequest := m.Payload.(*message.SliceRequest); isRequest && m.SentAt >= 80*second && m.SentAt < 85*second {
+			doubled := proto.CloneOf(request)
+			duplicates := proto.CloneOf(request.Audience)
+			duplicates.SeatRate, duplicates.NeededSeatRate, duplicates.EdgeCount = 0, 0, 0
+			spending.AddAudience(doubled.Audience, duplicates)
+			m.Payload = doubled
+		}
+	})
+	result := s.requirePromises()
+	if before, after := computeMean(result, 72, 80, getBitrate), computeMean(result, 105, 120, getBitrate); after < 0.95*before {
+		t.Errorf("the duplicates took the frozen groups from %.0f to %.0f kbit/s", before, after)
 	}
 }
