@@ -11,4 +11,7 @@ for a module's session that was cast, and for anonymous sessions. In the other d
 
 **Tests.** `TestReportsHaveAGroupOnlyIfTheTokenNamesOne` and `TestViewerCountsAtItsGroupsRungOnlyIfItsTokenHasAGroup`.
 
-**Cost.** Older edges refuse a member's new token, and new edges count an older token at the top of its manifest. The bit marks members, so deployments without shared playlists keep their tokens.
+**A bug of the first fix.** The bit marked members, so every member's older token counted at the top of its manifest. After an upgrade 100 members fell from 2,230 to 365 kbit/s, and every join was refused.
+The bit now marks the lack of a group, so older tokens keep their meaning: `TestStateWithoutFlagsKeepsItsGroup`.
+
+**Cost.** Older edges refuse a new token without a group, so an upgrade must stop all edges first, as it already had to.

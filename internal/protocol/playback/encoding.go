@@ -22,7 +22,7 @@ const (
 	coversManifestBit = 0x80
 	forbidsRaiseBit   = 0x40
 	isUnpaidBit       = 0x20
-	hasGroupBit       = 0x10
+	lacksGroupBit     = 0x10
 )
 
 func appendTimes(buffer []byte, instants ...clock.Millis) []byte {
@@ -59,8 +59,8 @@ func (s *State) appendBinary(buffer []byte) []byte {
 	if s.Ceiling.IsUnpaid {
 		kindAndFlags |= isUnpaidBit
 	}
-	if !s.LacksGroup {
-		kindAndFlags |= hasGroupBit
+	if s.LacksGroup {
+		kindAndFlags |= lacksGroupBit
 	}
 	return append(buffer, kindAndFlags, s.Tab)
 }
@@ -90,11 +90,11 @@ func decodeState(data []byte) State {
 		state.Ceiling.IdleUntil = readTime(56)
 		state.Channel = topology.ChannelID(readShort(62))
 		state.MaxKbps = readShort(64)
-		state.Kind = player.Kind(data[66] &^ (coversManifestBit | forbidsRaiseBit | isUnpaidBit | hasGroupBit))
+		state.Kind = player.Kind(data[66] &^ (coversManifestBit | forbidsRaiseBit | isUnpaidBit | lacksGroupBit))
 		state.Ceiling.CoversManifest = data[66]&coversManifestBit != 0
 		state.Ceiling.ForbidsRaise = data[66]&forbidsRaiseBit != 0
 		state.Ceiling.IsUnpaid = data[66]&isUnpaidBit != 0
-		state.LacksGroup = data[66]&hasGroupBit == 0
+		state.LacksGroup = data[66]&lacksGroupBit != 0
 		state.Tab = data[67]
 	}
 	return state

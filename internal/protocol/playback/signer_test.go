@@ -60,3 +60,17 @@ func TestStateKeepsItsKindBesideCoversManifest(t *testing.T) {
 		t.Errorf("decoded %+v, expected %+v", decoded, state)
 	}
 }
+
+// Tokens of 5a9f0395 name a ceiling group and have no flag for it.
+func TestStateWithoutFlagsKeepsItsGroup(t *testing.T) {
+	state := exampleState
+	state.LacksGroup = true
+	data := state.appendBinary(nil)
+	if !decodeState(data).LacksGroup {
+		t.Error("LacksGroup is false after a round trip, expected true")
+	}
+	data[stateSize-2] = byte(player.Standard)
+	if decodeState(data).LacksGroup {
+		t.Error("LacksGroup is true for a state without flags, expected false")
+	}
+}
