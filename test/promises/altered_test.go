@@ -158,6 +158,11 @@ var alterations = []struct {
 		}
 	}},
 	{"unconfirmed", "LedgerIsAbsentThroughout", func(r *record) { r.Unconfirmed = append(slices.Clone(r.Unconfirmed), period{EndMs: r.EndMs}) }},
+	{"unconfirmed", "PremiumMoveCostsAThirdMore", func(r *record) {
+		timeMs := r.Unconfirmed[0].EndMs - 1
+		r.Exchanges = append(r.Exchanges,
+			exchange{Ceiling: ceiling{Rung: 2, HoldUntilMs: r.EndMs}}, exchange{SentMs: timeMs, TakenMs: timeMs, MoveTo: findPop("cobalt-r0")})
+	}},
 	{"holds", "CeilingsFallToTheLowestRung", func(r *record) {
 		for index := range r.Exchanges {
 			if e := &r.Exchanges[index]; e.Ceiling.Rung != noRung && e.SentMs > r.Holds[0].StartMs {

@@ -174,14 +174,18 @@ func checkBudget(r *record) (v verdict) {
 	return v
 }
 
-// isRaise reports whether e is above the ceiling that the player held on the clock of the edges. A player's ceiling
+// findHeldRung returns the rung that the player held at e on the clock of the edges. A player's ceiling
 // expires earlier than theirs, by at most the round trip that delivered it and the offset between two edges.
-func isRaise(before playerState, e exchange) bool {
+func findHeldRung(before playerState, e exchange) int {
 	if before.hasUnknownLifetime {
-		return e.findGrantedRung() > before.ceiling.Rung
+		return before.ceiling.Rung
 	}
 	marginMs := before.ceilingSource.TakenMs - before.ceilingSource.SentMs + 2*maxLinkSkewMs
-	return before.path != noPop && e.findGrantedRung() > before.ceiling.findRung(e.SentMs-marginMs)
+	return before.ceiling.findRung(e.SentMs - marginMs)
+}
+
+func isRaise(before playerState, e exchange) bool {
+	return before.path != noPop && e.findGrantedRung() > findHeldRung(before, e)
 }
 
 func checkFreshness(r *record) (v verdict) {

@@ -142,7 +142,16 @@ func checkSpend(r *record) (v verdict) {
 	return v
 }
 
-// checkUnconfirmed requires that no ceiling rises, and nobody is sent to a premium PoP, without the ledger.
+// isCostlierPremiumMove reports whether e enters the premium tier, unless it has a ceiling that costs no more than the one held.
+func isCostlierPremiumMove(before playerState, e exchange) bool {
+	if !isPremium(e.MoveTo) || isPremium(before.path) {
+		return false
+	}
+	return e.Ceiling.Rung == noRung ||
+		computeDollars(e.MoveTo, int64(ladderKbps[e.findGrantedRung()])) > computeDollars(before.path, int64(ladderKbps[findHeldRung(before, e)]))
+}
+
+// checkUnconfirmed requires that no ceiling rises, and that no move to a premium PoP raises a session's cost, without the ledger.
 func checkUnconfirmed(r *record) (v verdict) {
 	// confirmationMs is the documented time for which a confirmation lasts, with the life of a batch.
 	const confirmationMs = 5000 + replyTimeoutMs
@@ -155,7 +164,7 @@ func checkUnconfirmed(r *record) (v verdict) {
 		replyCount++
 		if before.path == noPop {
 			joinCount++
-		} else if isRaise(before, e) || isPremium(e.MoveTo) && !isPremium(before.path) {
+		} else if isRaise(before, e) || isCostlierPremiumMove(before, e) {
 			v.addViolation("%+v escalates from %+v without the ledger", e, before)
 		}
 	})
