@@ -186,6 +186,10 @@ func TestUnconfirmedBudgetKeepsAMoveWithinTheSessionsCost(t *testing.T) {
 	if _, permitted := f.edge.limitMoveCost(f.now, request, roletest.PremiumPop, 0); permitted {
 		t.Error("permitted a move whose lowest rung costs more than the held ceiling")
 	}
+	request.ResumedPop, request.Report.Path = request.Report.Path, topology.NoPop
+	if _, permitted := f.edge.limitMoveCost(f.now, request, roletest.PremiumPop, 0); permitted {
+		t.Error("permitted a resumption whose lowest rung costs more than the held ceiling")
+	}
 }
 
 func TestHazard16RepeatedReplyNeedsAnotherToken(t *testing.T) {
