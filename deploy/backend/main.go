@@ -54,6 +54,7 @@ type session struct {
 	Token          string   `json:"token"`
 	BaseURL        string   `json:"base_url"`
 	ManifestKbps   int      `json:"manifest_kbps"`
+	Cohort         string   `json:"cohort"`
 	Pathway        string   `json:"pathway"`
 	Pathways       []string `json:"pathways"`
 	AllowsFallback bool     `json:"allows_fallback"`
@@ -78,11 +79,11 @@ type backend struct {
 	fallbackPermits        <-chan time.Time
 }
 
-// recordAdmission makes the fallback's PoP follow the edges' decisions, such as a drain.
+// recordAdmission makes the fallback's PoP follow the edges' decisions, such as a drain. The pathways of a reply hold only for its cohort.
 func (b *backend) recordAdmission(admitted *session) {
 	if admitted.AllowsFallback {
 		b.lastAdmitted.Store(admitted)
-	} else if last := b.lastAdmitted.Load(); last != nil && !slices.Contains(admitted.Pathways, last.Pathway) {
+	} else if last := b.lastAdmitted.Load(); last != nil && last.Cohort == admitted.Cohort && !slices.Contains(admitted.Pathways, last.Pathway) {
 		b.lastAdmitted.CompareAndSwap(last, nil)
 	}
 }

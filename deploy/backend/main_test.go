@@ -84,3 +84,17 @@ func TestFallbackIsOnTheStandardPopThatLastAdmittedASession(t *testing.T) {
 		})
 	}
 }
+
+func TestFallbackSurvivesThePathwaysOfAnotherCohort(t *testing.T) {
+	edge := &scriptedEdge{buildAdmission("F", "alpha")}
+	b := newBackend(edge)
+	fallback, err := b.createSession(t.Context(), 1, map[string]string{})
+	require.NoError(t, err)
+	b.fallback.Store(fallback)
+	edge.admission = buildAdmission("V", "premium")
+	edge.admission.Cohort = "east/isp/mobile"
+	requestPlayback(b, "")
+	if url, expected := b.buildFallbackURL(), "https://alpha.example/s/F/sport/plain-stream-900.m3u8?token=F"; url != expected {
+		t.Errorf("the fallback is %q, expected %s", url, expected)
+	}
+}
