@@ -3,10 +3,14 @@ package playlists
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -230,6 +234,38 @@ func TestNewServerListsTheSameURIsAfterTheDatesStepBack(t *testing.T) {
 		f.restartServer()
 		f.expectPlayback(time.Second)
 	})
+}
+
+func TestNewServerListsTheSameURIsAfterAClockThatWasAhead(t *testing.T) {
+	runLiveFixture(t, func(t *testing.T, f *liveFixture) {
+		f.windowLength = 60
+		f.startedAt = f.startedAt.Add(-2 * time.Minute)
+		f.formatDate = func(sequence int, date time.Time, _ bool) string {
+			if sequence < 90 {
+				date = date.Add(30 * time.Second)
+			}
+			return date.Format(time.RFC3339Nano)
+		}
+		time.Sleep(4 * time.Second)
+		f.expectPlayback(8 * time.Second)
+		f.limitFromNow(0)
+		f.expectPlayback(32 * time.Second)
+		f.restartServer()
+		f.reloadPlaylist()
+		var violation error
+		if f.changeCount > 0 {
+			violation = fmt.Errorf("%d listed URIs changed", f.changeCount)
+		}
+		require.ExpectedFailure(t, "corrected-clock-at-a-new-server", `listed URIs changed`, violation)
+	})
+}
+
+func TestUnreachablePackagerMakesTheCDNAskAnotherServer(t *testing.T) {
+	recorder := httptest.NewRecorder()
+	newFixture(t).server.refuseRequest(recorder, &url.Error{Op: "Get", Err: &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}})
+	if recorder.Code != http.StatusBadGateway {
+		t.Errorf("status %d, expected 502", recorder.Code)
+	}
 }
 
 func TestCeilingAppliesToUnusualDates(t *testing.T) {

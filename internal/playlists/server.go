@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -105,9 +106,12 @@ func (s *Server) refuseRequest(writer http.ResponseWriter, err error) {
 	if !errors.Is(err, errNotInStreamMap) && !errors.Is(err, errNeedsNoCeiling) {
 		s.recordProblem("serves no shared playlist, so the CDN takes it from its next origin: " + err.Error())
 	}
-	// After a 502 or a 503, nginx would stop asking this edge for any playlist.
+	// After a 502 or a 503, nginx asks another edge, and stops asking this one for any playlist.
 	status := http.StatusInternalServerError
+	networkErr, isNetworkErr := errors.AsType[*net.OpError](err)
 	switch {
+	case isNetworkErr && networkErr.Op == "dial":
+		status = http.StatusBadGateway
 	case errors.Is(err, errReading) && s.source == SourceStandby:
 		status = RetryStatus
 	case errors.Is(err, errReadingSizes):
