@@ -58,4 +58,26 @@ Each planted one bug with `go build -overlay` or `go test -overlay`.
 
 ## After the review
 
-The three unjustified changes were undone. The oracle follows each slice to its end, and finds the trial's uncounted rate. `TestFirstSliceAfterAnOutageWithholdsTheSeatsThatReplacedCredit` fails without what the seller withholds, and the planted bugs include the third trial. The expected failure has an upper limit of 1.5.
+The three unjustified changes were undone. The oracle follows each slice to its end, and finds the trial's uncounted rate. `TestFirstSliceAfterAnOutageWithholdsTheSeatsThatReplacedCredit` fails without what the seller withholds, and the planted bugs include the fourth trial. The expected failure has an upper limit of 1.5.
+
+## Later changes
+
+A second model-run review, which wrote none of the changes, read every change of an existing test, oracle, fixture, CI step and promise from bf40ee23 to 11ddd850, and one of 24c76468 that the tables above lack.
+It ran single tests and the trials below, but not CI, and no test on real processes.
+
+| Change | What is no longer checked or promised | Justified | What would restore it |
+|---|---|---|---|
+| `checkUnconfirmed` [allows a move to a premium PoP](bugs/cheaper-premium-move-fails-check.md) without the ledger if price times ceiling does not rise | That nobody enters the premium tier then. It compares ceilings, not the bitrate that was played. | Yes. The guarantees say that no ceiling or cost rises, and the original requirement is that the shard "refuses upgrades and keeps or lowers cost". That takes an upgrade to be a higher ceiling or cost, not a tier. The check can still fail (trial 5). But the edge does not enforce the rule for a resuming session (trial 6). | The old condition, with an edge that refuses every such move. |
+| Seed 1597 is in `OpenSeeds`, and its expected failure replaces that of seed 95904 | That seed 1597 passes, as it did before. The old expected failure also required 45% of the usable credit. The new one holds 36%, and accepts any rate above 0. Other kinds of violation still fail its test. | As the record of a regression: the fix for seed 95904, which must now pass, made this seed fail. The loss of the lower limit is not. | A lower limit of 33%, and a fix of `repeated_kills_strand_credit`. |
+| The oracle's `findCreditLimit` subtracts converted seats only as far as the sold seats exceed each slice's seat limit | That credit stays lower by those seats under a slice whose limit already includes them. | Yes. That counted them twice. The limit is still the rate of one slice, less the converted seats that this slice does not cover. Seeds 4 and 17 still find the bug of trial 4. | Nothing is needed. The old rule reports a false violation in seed 651. |
+| `TestRetirementRefundsNoCreditThatAPopWithoutReadingsMayHaveServed` requires a ratio of 1 at 115 s and 0.99 at 120 s. It required 1 at 120 s. | A refund of up to 1% of the estimate between 5 and 10 s after the retirement. The ratios are 1.023 and 0.996. | Probably. A refund at the retirement still fails. The test attributes the later fall to expired tokens, which neither it nor this review verifies. | Compare the estimate without the tokens, with a limit of 1 at 120 s. |
+
+The other changes are as strict or stricter: the oracle's standing rates, the upper limit of `passive_stream_behind_late_meter`, the new planted bug (which is that of trial 4), the alteration `PremiumMoveCostsAThirdMore`, and the summary in `.ci/steps.sh`.
+The new expected failures `capacity_ignored_without_cmcd` and `groups_leave_few_seats_without_ledger` replace no assertion. The second refuses 67% of the joins, and would accept 100%.
+
+| Trial | Input | Result |
+|---|---|---|
+| 5 | Synthetic records with a premium move, for every held and granted rung and for a reply without a ceiling | `checkUnconfirmed` reports exactly the moves that cost more or have no ceiling, and never panics. It detects `PremiumMoveCostsAThirdMore` in each record. |
+| 6 | `Edge.enforce` without a confirmed budget, with a proposal to move a session that holds 730 kbit/s on a standard PoP to a premium one | A playing session is refused. A resuming one gets 365 kbit/s at four times the price, which doubles its cost: `limitMoveCost` permits every move whose report has no path. `checkUnconfirmed` reports such a move, as it did before, so a test on real processes can fail intermittently. |
+
+After this review, the edge [refuses the move of trial 6](bugs/resumption-enters-premium-without-ledger.md), and seed 1597 got its lower limit of 33%.
