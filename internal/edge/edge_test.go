@@ -179,15 +179,15 @@ func TestUnconfirmedBudgetKeepsAMoveWithinTheSessionsCost(t *testing.T) {
 	_, request := f.buildRequest(1)
 	request.BudgetConfirmed = false
 	request.Report.Held.Kbps = 3000
-	if rung, permitted := f.edge.limitMoveCost(f.now, request, roletest.PremiumPop, 4); rung != 1 || !permitted {
+	if rung, permitted := f.edge.limitMoveCost(f.now, request, &dispatch.Proposal{MoveTo: roletest.PremiumPop}, 4); rung != 1 || !permitted {
 		t.Errorf("rung %d, permitted %t; expected 730 kbit/s at four times the price of 3000", rung, permitted)
 	}
 	request.Report.Held.Kbps = 1100
-	if _, permitted := f.edge.limitMoveCost(f.now, request, roletest.PremiumPop, 0); permitted {
+	if _, permitted := f.edge.limitMoveCost(f.now, request, &dispatch.Proposal{MoveTo: roletest.PremiumPop}, 0); permitted {
 		t.Error("permitted a move whose lowest rung costs more than the held ceiling")
 	}
 	request.ResumedPop, request.Report.Path = request.Report.Path, topology.NoPop
-	if _, permitted := f.edge.limitMoveCost(f.now, request, roletest.PremiumPop, 0); permitted {
+	if _, permitted := f.edge.limitMoveCost(f.now, request, &dispatch.Proposal{MoveTo: roletest.PremiumPop}, 0); permitted {
 		t.Error("permitted a resumption whose lowest rung costs more than the held ceiling")
 	}
 }
