@@ -165,14 +165,16 @@ func (b *backend) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		created, err := b.createSession(request.Context(), id, fields)
 		// An edge's refusal stands, so only the lack of an answer permits the fallback.
 		var permits <-chan time.Time
-		fallbackURL := b.buildFallbackURL()
+		var fallbackURL string
 		switch {
 		case err == nil:
 			http.Redirect(writer, request, created.buildURL(manifestPath), http.StatusFound)
 			return
-		case errors.Is(err, errNoEdge) && fallbackURL != "":
-			permits = b.fallbackPermits
-		case !errors.Is(err, errNoEdge) && !errors.Is(err, errNoRoom):
+		case errors.Is(err, errNoEdge):
+			if fallbackURL = b.buildFallbackURL(); fallbackURL != "" {
+				permits = b.fallbackPermits
+			}
+		case !errors.Is(err, errNoRoom):
 			http.Error(writer, err.Error(), http.StatusBadGateway)
 			return
 		}
