@@ -18,6 +18,9 @@ import (
 // keepAliveTimeout is the longest time for which a module that reports waits for a directive.
 const keepAliveTimeout = 12 * time.Second
 
+// ErrGoingAway is the io.EOF of a socket whose edge sends the player to another one.
+var ErrGoingAway = fmt.Errorf("close status %d: %w", ws.StatusGoingAway, io.EOF)
+
 // ComputeNextDeadline returns the time at which the module replaces its WebSocket unless another directive follows r. r
 // arrived at receivedAt, and names the report of sentAt.
 func (r *Reply) ComputeNextDeadline(sentAt, receivedAt time.Time) time.Time {
@@ -38,6 +41,8 @@ type Report struct {
 	// Pathway is "-" for none.
 	Pathway string
 	CMCD    []byte
+	// CeilingKbps is 0, or the X-CEILING-KBPS of a directive that the player took before this socket's first.
+	CeilingKbps int
 }
 
 // OpenSocket upgrades c, by deadline, with the query of /v1/socket.
@@ -72,6 +77,9 @@ func (c *Conn) SendReport(report Report) error {
 		frame = append(strconv.AppendInt(frame, number, 10), ' ')
 	}
 	frame = append(append(append(frame, report.Pathway...), ' '), report.CMCD...)
+	if report.CeilingKbps != 0 {
+		frame = append(strconv.AppendInt(append(frame, `,com.kiwara-cl="`...), int64(report.CeilingKbps), 10), '"')
+	}
 	text := frame[maxHeaderSize:]
 	binary.BigEndian.PutUint32(frame[4:], rand.Uint32())
 	ws.Cipher(text, [4]byte(frame[4:]), 0)
@@ -84,6 +92,12 @@ func (c *Conn) SendReport(report Report) error {
 	}
 	frame[0] = finalTextFrame
 	_, err := c.Write(frame)
+	return err
+}
+
+// SendPong writes a frame that needs no answer.
+func (c *Conn) SendPong() error {
+	_, err := c.Write(ws.MustCompileFrame(ws.MaskFrame(ws.NewPongFrame(nil))))
 	return err
 }
 
@@ -105,7 +119,7 @@ func ReadFrame(reader io.Reader) (frame ws.Frame, err error) {
 	return frame, err
 }
 
-// ReadDirective stores the next directive in reply. It returns io.EOF if the edge sends the player away.
+// ReadDirective stores the next directive in reply. It returns io.EOF if the edge has closed the socket.
 func (c *Conn) ReadDirective(reply *Reply) error { return c.readMessage(reply, (*Conn).parseFrame) }
 
 func (c *Conn) parseFrame(data []byte, reply *Reply) (size int, err error) {
@@ -121,7 +135,10 @@ func (c *Conn) parseFrame(data []byte, reply *Reply) (size int, err error) {
 	payload := data[size-int(header.Length) : size]
 	if header.OpCode == ws.OpClose {
 		status, reason := ws.ParseCloseFrameData(payload)
-		if status == ws.StatusGoingAway {
+		switch status {
+		case ws.StatusGoingAway:
+			return size, ErrGoingAway
+		case ws.StatusNormalClosure:
 			return size, io.EOF
 		}
 		return size, fmt.Errorf("%w: close status %d: %s", ErrInvalidReply, status, reason)

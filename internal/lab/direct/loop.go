@@ -142,5 +142,3 @@ func (e *eventLoop) advanceDeadline(l *link, at time.Time) {
 		e.setDeadline(l, at)
 	}
 }
-
-func (e *eventLoop) clearDeadline(l *link) { e.deadlines[l.descriptor] = 0 }

@@ -104,7 +104,11 @@ func (c *Client) recordInvalidReply(err error) {
 
 // failMessage sends the player to another edge. c.mutex is held.
 func (c *Client) failMessage(address plant.ReturnAddress, err error) {
+	c.countFailure(err)
+	c.Enqueue(address.Fail)
+}
+
+func (c *Client) countFailure(err error) {
 	c.recordInvalidReply(err)
 	c.progress.Merge(Statistics{FailureCount: 1, FirstFailure: err.Error()})
-	c.Enqueue(address.Fail)
 }

@@ -69,6 +69,19 @@ func (a ReturnAddress) ReportAtOnce() {
 	}
 }
 
+// SetReportInterval makes a module report once per interval from its last report on. An edge answers only some of a WebSocket's
+// reports, so the TTL of a directive lasts until the next one.
+func (a ReturnAddress) SetReportInterval(interval clock.Millis) {
+	if p := a.partition; !a.HasLeft() {
+		c, s := &p.clients[a.viewer], &p.sessions[a.viewer]
+		extraSteps := min(int32(interval/StepMs), maxMessageDelaySteps) - p.reportSteps
+		if extraSteps != c.extraReportSteps && !s.isFlooding {
+			p.scheduleReport(a.viewer, min(max(p.step+1, s.reportStep+extraSteps-c.extraReportSteps), p.step+maxMessageDelaySteps))
+		}
+		c.extraReportSteps = extraSteps
+	}
+}
+
 // InitialPlayer is a viewer of time 0 that has a connection to Edge.
 type InitialPlayer struct {
 	ReturnAddress

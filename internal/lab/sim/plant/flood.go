@@ -44,6 +44,8 @@ func (p *partition) selectReportDelay(index int32) int32 {
 	case wasFlooding:
 		// The players return to phases that are as even as those before the flood.
 		return 1 + int32(int(index)*int(p.reportSteps)/len(p.viewers))
+	case p.hasConditions:
+		return p.reportSteps + p.clients[index].extraReportSteps
 	default:
 		return p.reportSteps
 	}
