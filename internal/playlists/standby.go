@@ -144,31 +144,45 @@ func (s *Standby) repeatTask(ctx context.Context, interval time.Duration, name s
 	}
 }
 
-func (s *Standby) pollEdge(ctx context.Context, client *http.Client, edgeURL string) error {
-	var known []string
-	s.mutex.Lock()
-	for index := range s.logs {
-		known = append(known, strconv.FormatUint(s.logs[index].GetSequence(), 10))
+// RequestDecisions calls DecisionsPath. known has a sequence for each shard, and settingsDigest may be "".
+func RequestDecisions(ctx context.Context, client *http.Client, edgeURL string, known []uint64, settingsDigest string) (*message.GroupUpdates, error) {
+	var fields []string
+	for _, sequence := range known {
+		fields = append(fields, strconv.FormatUint(sequence, 10))
 	}
-	query := fmt.Sprintf("?after=%s&settings=%d", strings.Join(known, ","), s.settingsDigest)
-	s.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
+	query := fmt.Sprintf("?after=%s&settings=%s", strings.Join(fields, ","), settingsDigest)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, edgeURL+DecisionsPath+query, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err != nil || response.StatusCode != http.StatusOK {
-		return errors.Join(err, fmt.Errorf("%s: %.200q", response.Status, body))
+		return nil, errors.Join(err, fmt.Errorf("%s: %.200q", response.Status, body))
 	}
 	updates := &message.GroupUpdates{}
 	if err := proto.Unmarshal(body, updates); err != nil {
+		return nil, err
+	}
+	return updates, nil
+}
+
+func (s *Standby) pollEdge(ctx context.Context, client *http.Client, edgeURL string) error {
+	var known []uint64
+	s.mutex.Lock()
+	for index := range s.logs {
+		known = append(known, s.logs[index].GetSequence())
+	}
+	digest := fmt.Sprint(s.settingsDigest)
+	s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	updates, err := RequestDecisions(ctx, client, edgeURL, known, digest)
+	if err != nil {
 		return err
 	}
 	// An edge that is cut off has no newer decisions, and may have outdated settings.

@@ -12,6 +12,7 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/cdncache"
 	"kiwara.example/steer/internal/lab/checker"
 	"kiwara.example/steer/internal/lab/direct"
 	"kiwara.example/steer/internal/lab/history"
@@ -26,9 +27,10 @@ const MaxPlantLag = time.Second
 
 // Result is the outcome of a run.
 type Result struct {
-	Report      *report.Report    `json:"-"`
-	Usage       Usage             `json:"usage"`
-	Connections direct.Statistics `json:"connections,omitzero"`
+	Report      *report.Report      `json:"-"`
+	Usage       Usage               `json:"usage"`
+	Connections direct.Statistics   `json:"connections,omitzero"`
+	Playlists   cdncache.Statistics `json:"playlists,omitzero"`
 	// RecordCounts is the number of history records of each type that the checker judged.
 	RecordCounts map[string]int `json:"record_counts"`
 	// Crashes describes the nodes that exited with an error.
@@ -39,7 +41,7 @@ type Result struct {
 
 // Err returns an error if a promise was broken, a reply was invalid, a node crashed, or the record is too incomplete to tell.
 func (r *Result) Err() error {
-	err := errors.Join(r.Report.Violations.Err(), r.Connections.Err(), checker.RequireRecords(r.RecordCounts))
+	err := errors.Join(r.Report.Violations.Err(), r.Connections.Err(), r.Playlists.Err(), checker.RequireRecords(r.RecordCounts))
 	for _, crash := range r.Crashes {
 		err = errors.Join(err, fmt.Errorf("a node crashed: %s", crash))
 	}
@@ -64,6 +66,7 @@ func (r *Result) PrintSummary(output io.Writer) {
 		r.Report.EventsPerSecond, r.Report.ControlPlaneCores, r.Report.ControlPlaneRSSBytes>>20)
 	fmt.Fprintf(output, "%-18s%.0f reports/s answered\n", "edges", r.Usage[Job(config.RoleEdge)].ReportsPerSecond)
 	r.Connections.Print(output)
+	r.Playlists.Print(output)
 	fmt.Fprintf(output, "%-18sat most %d ms behind real time\n", "load generator", r.Report.PlantMaxLagMs)
 	if len(r.MissingHosts) > 0 {
 		fmt.Fprintf(output, "%-18s%s\n", "no results from", strings.Join(r.MissingHosts, " "))
@@ -106,6 +109,7 @@ func Merge(run *Run, machineDirectories []string, outputDirectory string, keepHi
 	}
 	result.Report = merged.Report
 	result.Connections = merged.Connections
+	result.Playlists = merged.Playlists
 	verdict, err := m.checkHistory(keepHistory)
 	if err != nil {
 		return nil, err

@@ -153,6 +153,9 @@ func placeProcesses(s *scenario.Scenario, hosts []Host, size PlantSize, allocate
 	for process := range size.PopProcessCount {
 		machine := &plan.Machines[p.selectHost(JobPops, "")]
 		address, err := allocate(machine.Host)
+		if err == nil && process == 0 && s.GetConditions().SharedPlaylists {
+			plan.PackagerAddress, err = allocate(machine.Host)
+		}
 		if err != nil {
 			return nil, nil, err
 		}

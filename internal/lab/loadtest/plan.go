@@ -33,6 +33,8 @@ type Plan struct {
 	PlayerProcessCount int           `json:"player_process_count"`
 	// PopAddresses has one address for each PoP process.
 	PopAddresses []string `json:"pop_addresses"`
+	// PackagerAddress is served by the first PoP process, in a scenario with shared playlists.
+	PackagerAddress string `json:"packager_address,omitempty"`
 	remote.Transport
 }
 
@@ -150,6 +152,9 @@ func LoadRun(directory string) (run *Run, err error) {
 func (r *Run) BuildDeployment(start time.Time) *config.Deployment {
 	deployment := r.Scenario.BuildDeployment(start.UTC())
 	deployment.Nodes = r.nodes
+	if r.Plan.PackagerAddress != "" {
+		remote.SetPackagerAddress(deployment, r.Plan.PackagerAddress)
+	}
 	return deployment
 }
 

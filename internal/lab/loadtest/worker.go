@@ -54,6 +54,9 @@ func RunWorker(ctx context.Context, run *Run, worker Worker, start time.Time, ou
 		return remote.RunPlayers(ctx, options)
 	}
 	options.Listener, err = host.Listen(run.Plan.PopAddresses[worker.Index])
+	if err == nil && worker.Index == 0 && run.Plan.PackagerAddress != "" {
+		options.PackagerListener, err = host.Listen(run.Plan.PackagerAddress)
+	}
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/cdncache"
 	"kiwara.example/steer/internal/lab/sim/plant"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -28,6 +29,8 @@ type playerProcess struct {
 	links    []*popLink
 	shares   []int32
 	result   result
+	// decisions is nil without shared playlists.
+	decisions *cdncache.Decisions
 }
 
 // RunPlayers simulates part options.Index of the audience until the scenario ends or ctx is done, and writes its
@@ -46,6 +49,9 @@ func RunPlayers(ctx context.Context, options Options) error {
 	defer p.gates.close()
 	p.edges, err = p.openEdgeLink(linkContext, world)
 	if err != nil {
+		return err
+	}
+	if err := p.followDecisions(linkContext, world.Topology); err != nil {
 		return err
 	}
 	popsByProcess := make([][]topology.PopID, len(options.PopAddresses))
@@ -91,6 +97,7 @@ func (p *playerProcess) run(ctx context.Context) {
 		}
 		p.runStep(ctx, stepTime)
 		if (stepTime+plant.StepMs)%clock.Second == 0 {
+			p.exchangePlaylists()
 			p.reportSecond(int(stepTime/clock.Second), secondLag)
 			secondLag = 0
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/cdncache"
 	"kiwara.example/steer/internal/lab/history"
 	"kiwara.example/steer/internal/lab/sim/plant"
 	"kiwara.example/steer/internal/lab/sim/report"
@@ -30,6 +31,8 @@ type popProcess struct {
 	world    *plant.World
 	history  *history.Writer
 	reporter *popreport.Fanout
+	// caches is nil without shared playlists.
+	caches *cdncache.Caches
 
 	mutex sync.Mutex
 	// pops is indexed by topology.PopID, and nil for the PoPs of other processes.
@@ -68,12 +71,19 @@ func RunPops(ctx context.Context, options Options) error {
 		}
 		p.pops[id] = &sharedPop{Pop: plant.NewPop(p.world, id, p.history)}
 	}
+	if err := p.startCaches(ctx); err != nil {
+		cancel()
+		return errors.Join(err, p.history.Close())
+	}
 	p.reporter = popreport.NewFanout(client, p.world.Topology, options.Logger)
 	p.reporter.OnAck = p.acknowledge
 	background.Go(func() { p.reporter.Run(ctx) })
 	drained := make(chan struct{})
 	go p.acceptPlayers(ctx, drained)
 	openSecond := p.run(ctx)
+	if p.caches != nil {
+		p.result.Playlists = p.caches.GetStatistics()
+	}
 	options.Listener.Close()
 	options.waitUntil(ctx, options.readClock()+closeTimeout, drained)
 	cancel()

@@ -55,6 +55,8 @@ type Options struct {
 	PopAddresses              []string
 	// Listener accepts player processes at a PoP process's address. RunPops closes it.
 	Listener net.Listener
+	// PackagerListener is set for one PoP process of a scenario with shared playlists, at the address of SetPackagerAddress. RunPops closes it.
+	PackagerListener net.Listener
 	Transport
 	Logger *slog.Logger
 	// OnStatus is called at the end of each scenario second. It must not block.

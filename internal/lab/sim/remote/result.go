@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"time"
 
+	"kiwara.example/steer/internal/lab/cdncache"
 	"kiwara.example/steer/internal/lab/direct"
 	"kiwara.example/steer/internal/lab/sim/reference"
 	"kiwara.example/steer/internal/lab/sim/report"
@@ -20,10 +21,11 @@ const resultDirectory = "plant"
 // result is what one process contributes to the report.
 type result struct {
 	// ProcessCount is the number of player and PoP processes of the run.
-	ProcessCount int               `json:"process_count"`
-	MaxLagMs     int64             `json:"max_lag_ms"`
-	Tally        report.Tally      `json:"tally"`
-	Connections  direct.Statistics `json:"connections"`
+	ProcessCount int                 `json:"process_count"`
+	MaxLagMs     int64               `json:"max_lag_ms"`
+	Tally        report.Tally        `json:"tally"`
+	Connections  direct.Statistics   `json:"connections"`
+	Playlists    cdncache.Statistics `json:"playlists,omitzero"`
 }
 
 func (o *Options) writeResult(kind string, r *result) error {
@@ -43,6 +45,7 @@ func (o *Options) writeResult(kind string, r *result) error {
 type MergedResult struct {
 	*report.Report
 	Connections direct.Statistics
+	Playlists   cdncache.Statistics
 }
 
 // MergeResults builds the plant's part of the report from the output directories of a run's processes. A process
@@ -77,7 +80,7 @@ func MergeResults(s *scenario.Scenario, directories []string) (*MergedResult, er
 	played.Duration = time.Duration(len(r.Series)) * time.Second
 	referenceStallRatio, err := reference.MeasureStallRatio(context.Background(), &played, runtime.GOMAXPROCS(0))
 	r.ExcessStallRatio = r.StallRatio - referenceStallRatio
-	return &MergedResult{r, merged.Connections}, err
+	return &MergedResult{r, merged.Connections, merged.Playlists}, err
 }
 
 func (r *result) mergeFile(path string) error {
@@ -96,5 +99,6 @@ func (r *result) mergeFile(path string) error {
 	r.MaxLagMs = max(r.MaxLagMs, other.MaxLagMs)
 	r.Tally.Merge(&other.Tally)
 	r.Connections.Merge(other.Connections)
+	r.Playlists.Merge(other.Playlists)
 	return nil
 }

@@ -85,6 +85,9 @@ func (p *popProcess) applyMessage(s *source, message *playerMessage) (shares []i
 		}
 		p.replaceUsage(s, entry.Pop, entry.Usage)
 	}
+	if len(message.Playlists) > 0 {
+		p.caches.RecordDemand(message.Playlists)
+	}
 	return shares, nil
 }
 

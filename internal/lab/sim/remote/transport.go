@@ -2,7 +2,6 @@ package remote
 
 import (
 	"context"
-	"errors"
 	"net/http"
 
 	"kiwara.example/steer/internal/edge/batchapi"
@@ -24,9 +23,6 @@ func newTransport(options *Options, onPushes func(relay.Pushes)) (transport, err
 	client, err := pki.NewHTTPClient(options.SecretsDirectory, pki.LogStream)
 	if options.Scenario.Conditions == nil {
 		return &packedTransport{client: client, isUnbatched: options.Unbatched}, err
-	}
-	if options.Scenario.Conditions.SharedPlaylists {
-		return nil, errors.New("conditions.shared_playlists runs only in virtual time; use steer sim")
 	}
 	t := &relayTransport{client: client, route: uint16(options.Index + 1), chunkLength: relay.MaxMessageCount, onPushes: onPushes}
 	if options.Unbatched {

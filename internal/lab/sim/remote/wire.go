@@ -6,12 +6,14 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// playerMessage goes from a player process to a PoP process, in a gob stream. It has either Demands or Usages.
+// playerMessage goes from a player process to a PoP process, in a gob stream. It has Demands, Usages or Playlists.
 type playerMessage struct {
 	// Time is the start of the step of Demands.
 	Time    clock.Millis
 	Demands []popDemand
 	Usages  []popUsage
+	// Playlists are those that the players have needed in the last second.
+	Playlists []plant.PlaylistRequest
 }
 
 type popDemand struct {

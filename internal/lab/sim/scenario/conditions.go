@@ -94,6 +94,8 @@ type Conditions struct {
 	DisableGates bool `yaml:"disable_gates,omitempty"`
 	// SharedPlaylists gives shared playlists to every provider without a gate.
 	SharedPlaylists bool `yaml:"shared_playlists,omitempty"`
+	// DVRWindow is the length of the shared playlists in a run of real processes. They have at least six segments.
+	DVRWindow time.Duration `yaml:"dvr_window,omitempty"`
 	// DisableAdvertFields makes managed PoPs advertise as basic ones do.
 	DisableAdvertFields bool `yaml:"disable_advert_fields,omitempty"`
 	// DisableDeclaredKbps makes commercial PoPs declare only a count, at reference_kbps.
@@ -222,6 +224,8 @@ func (v *validator) validateConditions() {
 	v.requireMultiple("conditions.meter_delay", c.MeterDelay, time.Second, 0, 24*time.Hour)
 	requireRange(v, "conditions.gated_providers", c.GatedProviders, 0, len(v.Topology.Providers))
 	v.Require(c.GatedProviders == 0 || !c.DisableGates, "conditions.gated_providers", "cannot be combined with disable_gates")
+	requireRange(v, "conditions.dvr_window", c.DVRWindow, 0, 4*time.Hour)
+	v.Require(c.DVRWindow == 0 || c.SharedPlaylists, "conditions.dvr_window", "needs shared_playlists")
 	shares := c.PlayerShares
 	requireRange(v, "conditions.player_shares.module", shares.Module, 0, 1)
 	requireRange(v, "conditions.player_shares.standard", shares.Standard, 0, 1)
