@@ -236,7 +236,7 @@ paths:
           description: The edge issues a new grant, unless the player polls it. A session that is playing outlives its token.
           schema: {type: string, enum: [playing, resuming]}
         - {name: if_known, in: query, description: Answer 421 unless this edge has the session., schema: {type: boolean}}
-        - {name: may_decline, in: query, description: "Answer 421 if this edge is starting, stopping or cut off, and sends its players to a peer.", schema: {type: boolean}}
+        - {name: may_decline, in: query, description: "Answer 421 if this edge is starting, stopping, cut off or full, and sends its players to a peer.", schema: {type: boolean}}
         - name: overhead_kbps
           in: query
           description: A rate of manifests and response headers. The grant states for how long the edge has paid for it, if at all.
@@ -387,7 +387,7 @@ components:
     InvalidCredential: {description: The bearer token is missing or invalid., content: {text/plain: {}}}
     WrongCredential: {description: The bearer token is of another kind., content: {text/plain: {}}}
     InvalidPlaybackToken: {description: "The playback token is missing, invalid or expired.", content: {text/plain: {}}}
-    Declined: {description: "The request has Steer-May-Decline, and the edge is starting, draining or cut off. Or the edge's settings are older than the session's, and it cannot answer. Or it lacks a provider's signing key for a new session. Retry after Retry-After.", content: {text/plain: {}}}
+    Declined: {description: "The request has Steer-May-Decline, and the edge is starting, draining, cut off or full. Or a full edge has no room for a WebSocket. Or the edge's settings are older than the session's, and it cannot answer. Or it lacks a provider's signing key for a new session. Retry after Retry-After.", content: {text/plain: {}}}
   schemas:
     SessionID: {type: string, pattern: "^[0-9a-f]{16}$"}
     SteeringManifest:

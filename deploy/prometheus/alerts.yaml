@@ -42,6 +42,11 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "An edge answers most requests for a session with an error."}
+      - alert: SteerEdgeFull
+        expr: max(steer:findings{kind="edge_full"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "An edge is at its limit of connections."}
       - alert: SteerPlaylistsUnshared
         expr: max(steer:findings{kind="playlists_unshared"}) > 0
         for: 1m

@@ -45,7 +45,8 @@
 // The edges of a region exchange their health. An edge redirects its players to a peer while it starts or stops
 // (handover.go), when that peer reaches more of the other roles, or when half of the edges get tokens for more PoPs
 // (peers.go). If fewer do, it redirects only the sessions that wait for a token. A session takes its grant along, so no
-// money has to move with it.
+// money has to move with it. An edge at its limit of connections gives way to a peer that is as healthy and has room, but only for new
+// sessions.
 //
 // # Dating a report
 //

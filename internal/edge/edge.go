@@ -160,8 +160,10 @@ func (e *Edge) Tick(now clock.Millis) {
 	}, e.tokens.listGrantedPops(now), &e.clocks, e.Handler, e.leases)
 }
 
-// ShouldRedirect reports whether a new session should use another edge.
-func (e *Edge) ShouldRedirect(now clock.Millis) bool { return e.peers.shouldRedirect(now, now, true) }
+// ShouldRedirect reports whether a new session should use another edge. A full edge keeps the sessions that it has.
+func (e *Edge) ShouldRedirect(now clock.Millis) bool {
+	return e.peers.shouldRedirect(now, now, true) || hasLasted(now, e.peers.fullerSince)
+}
 
 // IsDraining reports whether the edge is about to stop.
 func (e *Edge) IsDraining() bool { return e.peers.handover.isDraining }

@@ -56,7 +56,7 @@ func (e *Edge) isBehindPeer(now clock.Millis, shard topology.ShardID) bool {
 	hasMissedRecords := slices.ContainsFunc(e.peers.peers, func(other peer) bool {
 		return other.isReachable(now) && clock.Millis(other.report.GetGroupsCompleteUntilMs()[uint32(shard)]) > missedAfter
 	})
-	return now > completeUntil && (hasMissedRecords || e.peers.worseSince != 0 || e.ShouldRedirect(now))
+	return now > completeUntil && (hasMissedRecords || e.peers.worseSince != 0 || e.peers.shouldRedirect(now, now, true))
 }
 
 // listGroupProgress returns EdgeHealth.GroupsCompleteUntilMs.

@@ -57,7 +57,10 @@ type peerTracker struct {
 	isolatedSince clock.Millis
 	// hasWrongClock is the last argument of SetWrongClock.
 	hasWrongClock bool
-	handover      handover
+	// isFull is the last argument of SetFull. fullerSince is the time since which it is set while hasPeerWithRoom holds, or 0.
+	isFull      bool
+	fullerSince clock.Millis
+	handover    handover
 }
 
 type peer struct {
@@ -117,11 +120,12 @@ func (p *peerTracker) update(now clock.Millis, own health, grantedPops []uint32,
 	trackSince(&p.behindAnySince, now, isBehindAny)
 	trackSince(&p.behindHalfSince, now, isBehindHalf)
 	trackSince(&p.isolatedSince, now, isIsolated)
+	trackSince(&p.fullerSince, now, p.isFull && p.hasPeerWithRoom(now, own, grantedPops))
 	if now-p.sentAt >= healthInterval {
 		p.sentAt = now
 		p.sendToAll(&message.EdgeHealth{
 			HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasCredit: own.hasCredit, GrantedPops: grantedPops,
-			IsStarting: p.handover.isStarting, IsDraining: p.handover.isDraining,
+			IsStarting: p.handover.isStarting, IsDraining: p.handover.isDraining, IsFull: p.isFull,
 			Clock: uint32(clocks.Own), ObservedClocks: clocks.observed.ListClocks(),
 			RenewedSessions: handler.TakeRenewedSessions(), GroupsCompleteUntilMs: leases.listGroupProgress(),
 		})
@@ -137,7 +141,7 @@ func (p *peerTracker) comparePops(now clock.Millis, own health, grantedPops []ui
 	}
 	edgeCount, betterCount := 1, 0
 	for _, other := range p.peers {
-		if !other.isAvailable(now) || getHealth(other.report) != own || !p.servesAllRegions(other.id) {
+		if !p.isComparable(now, other, own) {
 			continue
 		}
 		edgeCount++
@@ -149,6 +153,20 @@ func (p *peerTracker) comparePops(now clock.Millis, own health, grantedPops []ui
 		}
 	}
 	return isBehindAny, 2*betterCount >= edgeCount
+}
+
+// isComparable reports whether other could serve this edge's sessions, and reaches the same roles.
+func (p *peerTracker) isComparable(now clock.Millis, other peer, own health) bool {
+	return other.isAvailable(now) && getHealth(other.report) == own && p.servesAllRegions(other.id)
+}
+
+// hasPeerWithRoom reports whether a peer that is not full would serve a session as well as this edge. A peer that is worse may send
+// its sessions here, and both would then be unready.
+func (p *peerTracker) hasPeerWithRoom(now clock.Millis, own health, grantedPops []uint32) bool {
+	ownCount := p.countUsablePops(grantedPops)
+	return slices.ContainsFunc(p.peers, func(other peer) bool {
+		return p.isComparable(now, other, own) && !other.report.IsFull && p.countUsablePops(other.report.GrantedPops) >= ownCount
+	})
 }
 
 func (p *peerTracker) countUsablePops(pops []uint32) int {
@@ -207,6 +225,12 @@ func (e *Edge) SendToPeers(payload proto.Message) { e.peers.sendToAll(payload) }
 
 // SetWrongClock says whether the edge's clock is proven to disagree with most nodes, among them a peer.
 func (e *Edge) SetWrongClock(hasWrongClock bool) { e.peers.hasWrongClock = hasWrongClock }
+
+// SetFull says whether the edge is at its limit of connections.
+func (e *Edge) SetFull(isFull bool) { e.peers.isFull = isFull }
+
+// LacksPeerWithRoom reports whether a full edge had no peer to give way to at its last tick.
+func (e *Edge) LacksPeerWithRoom() bool { return e.peers.fullerSince == 0 }
 
 func trackSince(since *clock.Millis, now clock.Millis, condition bool) {
 	if !condition {

@@ -277,7 +277,7 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	}
 	switch {
 	case e.ShouldRedirect(now) || e.peers.handover.isDraining:
-		result.UnreadyReason = "it is starting, stopping or cut off, and sends its players to a peer"
+		result.UnreadyReason = "it is starting, stopping, cut off or full, and sends its players to a peer"
 	case e.tokens.acceptedAt == 0:
 		result.UnreadyReason = "it has not reached a pop-agent yet"
 	case !e.IsClockAnnounced(now):

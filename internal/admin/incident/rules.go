@@ -56,6 +56,7 @@ var rules = map[status.FindingKind]rule{
 	"node_silent":        {category: categoryControlPlane, minDuration: nodestatus.MaxAge.Duration()},
 	"node_restarting":    {category: categoryControlPlane},
 	"node_restarted":     {category: categoryControlPlane, minDuration: nodestatus.Interval.Duration()},
+	"edge_full":          {category: categoryControlPlane},
 	"halted":             {category: categoryControlPlane},
 	"ledger_leaderless":  {category: categoryControlPlane, isSymptom: true},
 	"shard_leaderless":   {category: categoryControlPlane, isSymptom: true},

@@ -75,7 +75,7 @@ var FindingKinds = []FindingKind{
 	kindShardUnderReplicated, kindNodeUnready, kindFilesNotLoaded, kindNodeSilent, kindSettingsOutdated, kindStalls,
 	kindPopReportsUnusable, kindMeterDoubtful, kindNodeRestarting, kindNodeRestarted, KindJoinsRejected, KindCertificateExpiring,
 	kindJoinersWaiting, kindTelemetryLost, kindStandbyMissing, kindStatusUnknown, kindRemovalPending,
-	kindRestartUnsafe, kindAudienceDropped, KindPlaylistsUnshared,
+	kindRestartUnsafe, kindAudienceDropped, KindPlaylistsUnshared, KindEdgeFull,
 }
 
 // Finding is something that an operator should know.

@@ -23,6 +23,8 @@ const (
 	KindJoinsRejected FindingKind = "joins_rejected"
 	// KindPlaylistsUnshared means that an edge cannot read or rewrite a packager's playlist.
 	KindPlaylistsUnshared FindingKind = "playlists_unshared"
+	// KindEdgeFull means that an edge is at its limit of connections.
+	KindEdgeFull FindingKind = "edge_full"
 	// KindCertificateExpiring means that a certificate that a node presents expires soon.
 	KindCertificateExpiring FindingKind = "certificate_expiring"
 )

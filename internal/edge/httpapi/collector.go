@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/edge/httpapi/cmcd"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/connection"
 )
 
 const (
@@ -30,6 +31,7 @@ func (s *Server) handleCMCD(writer http.ResponseWriter, request *http.Request) {
 		refuse(writer, http.StatusForbidden, unauthorizedProblem)
 		return
 	}
+	admitConnection(writer, connection.FindConn(writer, request))
 	body, complete := readBody(writer, request, maxCMCDBodyBytes)
 	if !complete {
 		return

@@ -82,7 +82,11 @@ func (h *loopHandler) Flush() {
 	if len(h.polls) == 0 {
 		return
 	}
-	h.server.options.Do(func(now clock.Millis, edge Edge) { edge.HandlePolls(now, h.polls) })
+	var hasBetterPeer bool
+	h.server.options.Do(func(now clock.Millis, edge Edge) {
+		edge.HandlePolls(now, h.polls)
+		hasBetterPeer = edge.ShouldRedirect(now)
+	})
 	for index, from := range h.senders {
 		p := &h.polls[index]
 		shouldClose := p.UsePeer && h.server.options.BehindBalancer && from.connection.GetAge() >= minBalancedAge
@@ -92,6 +96,7 @@ func (h *loopHandler) Flush() {
 		}
 		from.connection.Respond(func(writer http.ResponseWriter) {
 			allowOrigin(writer, from.origin)
+			applyConnectionLimits(writer, from.connection, from.target, p, hasBetterPeer)
 			if shouldClose {
 				writer.Header().Set("Connection", "close")
 			}

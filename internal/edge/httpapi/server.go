@@ -19,6 +19,7 @@ import (
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/connection"
 	"kiwara.example/steer/internal/runtime/pki"
 	"kiwara.example/steer/internal/signing"
 	"kiwara.example/steer/web"
@@ -158,7 +159,7 @@ func (s *Server) enterCore(writer http.ResponseWriter, request *http.Request, ha
 		writer.Header().Set("Connection", "close")
 	}
 	if declined {
-		refuse(writer, http.StatusServiceUnavailable, "this edge is starting, draining or cut off; try another")
+		refuse(writer, http.StatusServiceUnavailable, "this edge is starting, draining, cut off or full; try another")
 	}
 	return !declined
 }
@@ -201,7 +202,8 @@ func handlePreflight(writer http.ResponseWriter, _ *http.Request) {
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-func handleModule(writer http.ResponseWriter, _ *http.Request) {
+func handleModule(writer http.ResponseWriter, request *http.Request) {
+	connection.FindConn(writer, request).SetIdleTimeout(moduleDownloadIdleTimeout)
 	allowAnyOrigin(writer)
 	writer.Header().Set("Content-Type", "text/javascript; charset=utf-8")
 	writer.Header().Set("Cache-Control", "max-age=300")

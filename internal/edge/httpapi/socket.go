@@ -71,6 +71,10 @@ func (s *Server) handleSocket(writer http.ResponseWriter, request *http.Request)
 		deferRequest(writer)
 		return
 	}
+	if !admitConnection(writer, connection.FindConn(writer, request)) {
+		refuse(writer, http.StatusServiceUnavailable, "this edge is at its limit of connections; poll, and try again later")
+		return
+	}
 	poll.State.Kind = player.Module
 	connection.Upgrade(writer, request, &socket{target: target, held: poll.State, source: poll.Source})
 }

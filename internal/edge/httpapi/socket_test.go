@@ -38,15 +38,21 @@ type socketClient struct {
 	connection net.Conn
 }
 
-func (v *viewer) openSocket() *socketClient {
+// startPublicServer returns the address of a real server for the viewer's fixture.
+func (v *viewer) startPublicServer(descriptorCount int64) string {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(v.t, err)
-	httpServer := &http.Server{Handler: v.mux, ErrorLog: log.New(io.Discard, "", 0), ReadHeaderTimeout: time.Minute, IdleTimeout: time.Minute}
+	httpServer := &http.Server{Handler: v.mux, ErrorLog: log.New(io.Discard, "", 0), ReadHeaderTimeout: time.Minute, IdleTimeout: time.Hour}
 	server, err := connection.NewServer(httpServer, listener, v.server.NewLoopHandler)
 	require.NoError(v.t, err)
+	server.SetDescriptorCount(descriptorCount)
 	go func() { _ = server.Serve() }()
 	v.t.Cleanup(func() { _ = httpServer.Close() })
-	opened, _, _, err := ws.Dial(v.t.Context(), "ws://"+listener.Addr().String()+SocketPath+"?token="+v.token)
+	return listener.Addr().String()
+}
+
+func (v *viewer) openSocket() *socketClient {
+	opened, _, _, err := ws.Dial(v.t.Context(), "ws://"+v.startPublicServer(1024)+SocketPath+"?token="+v.token)
 	require.NoError(v.t, err)
 	require.NoError(v.t, opened.SetDeadline(time.Now().Add(time.Minute)))
 	return &socketClient{v, opened}

@@ -14,6 +14,7 @@ import (
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/connection"
 )
 
 // The estimates, in bit/s, that hls.js and Shaka Player report before they have measured anything.
@@ -27,12 +28,18 @@ const (
 func (s *Server) handleSteer(writer http.ResponseWriter, request *http.Request) {
 	polls := make([]polling.Poll, 1)
 	target, isAuthorized := s.parsePoll(request, []byte(request.URL.RawQuery), &polls[0])
+	var hasBetterPeer bool
+	handlePoll := func(now clock.Millis, edge Edge) {
+		edge.HandlePolls(now, polls)
+		hasBetterPeer = edge.ShouldRedirect(now)
+	}
 	switch {
 	case !isAuthorized:
 		s.refusePoll(writer)
 	case target.hasNewerSettings:
 		s.repeatReply(writer, request, target, &polls[0])
-	case s.enterCore(writer, request, func(now clock.Millis, edge Edge) { edge.HandlePolls(now, polls) }):
+	case s.enterCore(writer, request, handlePoll):
+		applyConnectionLimits(writer, connection.FindConn(writer, request), target, &polls[0], hasBetterPeer)
 		s.writeReply(writer, nil, target, &polls[0])
 	}
 }

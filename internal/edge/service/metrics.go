@@ -16,6 +16,7 @@ func (s *service) writeMetrics(w metrics.Writer) {
 		counters = node.GetCore[*edge.Edge](n).GetCounters()
 	})
 	w.WriteGauge("edge_report_interval_seconds", "The report interval, which an overloaded edge stretches.", float64(s.reportIntervalMs.Load())/1000)
+	w.WriteFlag("edge_full", "Whether the edge is at its limit of connections.", s.isFull.Load())
 	if current.GetEdge() == nil {
 		return
 	}

@@ -47,6 +47,7 @@ type service struct {
 	signingKeys atomic.Pointer[signing.Keys]
 	// reportIntervalMs is the interval at which the edge asks its players to report.
 	reportIntervalMs atomic.Int64
+	isFull           atomic.Bool
 	// startServing lets the public address answer.
 	startServing func()
 }
@@ -109,6 +110,7 @@ func (s *service) finishTick(now clock.Millis, n *node.Node) {
 		s.startServing()
 	}
 	s.deliverPushes(now, core)
+	s.reportCapacity(n, core)
 	n.SetProblem(status.KindJoinsRejected, status.Critical, s.players.DescribeJoinRejections(now.Time()))
 	n.SetProblem(status.KindPlaylistsUnshared, status.Warning, s.playlists.DescribeProblem())
 	if s.BehindBalancer && core.IsDraining() {

@@ -664,7 +664,9 @@ type EdgeHealth struct {
 	// granted_pops lists, in ascending order, the PoPs for which the sender reaches a pop-agent that holds headroom.
 	GrantedPops []uint32 `protobuf:"varint,73,rep,packed,name=granted_pops,json=grantedPops,proto3" json:"granted_pops,omitempty"`
 	// is_minority is set by a pool's relay if fewer than half of the members have more granted_pops than the receiver.
-	IsMinority    bool `protobuf:"varint,74,opt,name=is_minority,json=isMinority,proto3" json:"is_minority,omitempty"`
+	IsMinority bool `protobuf:"varint,74,opt,name=is_minority,json=isMinority,proto3" json:"is_minority,omitempty"`
+	// is_full means that the sender is at its limit of connections.
+	IsFull        bool `protobuf:"varint,75,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +778,13 @@ func (x *EdgeHealth) GetIsMinority() bool {
 	return false
 }
 
+func (x *EdgeHealth) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
+}
+
 var File_admission_proto protoreflect.FileDescriptor
 
 const file_admission_proto_rawDesc = "" +
@@ -845,7 +854,7 @@ const file_admission_proto_rawDesc = "" +
 	"live_edges\x18\x16 \x03(\v2\x12.steer.RegionEdgesR\tliveEdges\"=\n" +
 	"\vRegionEdges\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x16\n" +
-	"\x06clocks\x18\x02 \x03(\rR\x06clocks\"\xb0\x04\n" +
+	"\x06clocks\x18\x02 \x03(\rR\x06clocks\"\xc9\x04\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
@@ -864,7 +873,8 @@ const file_admission_proto_rawDesc = "" +
 	"\x18groups_complete_until_ms\x18H \x03(\v2,.steer.EdgeHealth.GroupsCompleteUntilMsEntryR\x15groupsCompleteUntilMs\x12!\n" +
 	"\fgranted_pops\x18I \x03(\rR\vgrantedPops\x12\x1f\n" +
 	"\vis_minority\x18J \x01(\bR\n" +
-	"isMinority\x1aH\n" +
+	"isMinority\x12\x17\n" +
+	"\ais_full\x18K \x01(\bR\x06isFull\x1aH\n" +
 	"\x1aGroupsCompleteUntilMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10GB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"

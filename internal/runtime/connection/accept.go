@@ -38,8 +38,11 @@ func (s *Server) acceptConnections() {
 		}
 		waiting.address = convertAddress(address)
 		waiting.acceptedAt = time.Now()
-		isFull := s.OpenConnections.Add(1) > s.maxConnectionCount
-		if oldest, isEvicted := s.backlog.push(waiting, isFull); isEvicted {
+		lacksDescriptor := s.OpenConnections.Add(1) > s.capacity.acceptLimit
+		if lacksDescriptor {
+			s.RefusedConnections.Add(1)
+		}
+		if oldest, isEvicted := s.backlog.push(waiting, lacksDescriptor); isEvicted {
 			s.dropClient(oldest)
 		}
 	}
@@ -94,9 +97,12 @@ func (s *Server) establishConnection(waiting waitingClient) {
 	}
 	if err := c.socket.runHandshake(s.IsTrustedProxy != nil && s.IsTrustedProxy(waiting.address.Addr()), secure); err != nil {
 		s.http.ErrorLog.Printf("handshake with %s: %v", waiting.address, err)
+		s.FailedHandshakes.Add(1)
 		_ = c.socket.Close()
 		return
 	}
+	c.socket.isEstablished = true
+	s.capacity.establishedCount.Add(1)
 	c.remoteAddress = c.socket.address.String()
 	if secure != nil && secure.ConnectionState().NegotiatedProtocol == "h2" {
 		s.handOff(c, secure)
@@ -116,6 +122,7 @@ func (s *Server) serveHTTP1(c *Conn) {
 // handOff gives c to net/http, which sees it as connection.
 func (s *Server) handOff(c *Conn, connection net.Conn) {
 	c.socket.startBlocking()
+	s.handed.add(connection, c)
 	select {
 	case s.handoff.connections <- connection:
 	case <-s.ctx.Done():

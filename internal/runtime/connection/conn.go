@@ -4,11 +4,12 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
-// Conn is a connection of an event loop. Only that loop's Handler may call its methods, which do nothing once it is
-// closed.
+// Conn is a connection of an event loop. Only that loop's Handler may call its methods, unless they say otherwise.
+// They do nothing once it is closed.
 type Conn struct {
 	// Value belongs to the Handler.
 	Value any
@@ -20,6 +21,9 @@ type Conn struct {
 	remoteAddress string
 	openedAt      time.Time
 	activeAt      time.Time
+	// idleTimeout is a time.Duration, or 0 for that of the server.
+	idleTimeout atomic.Int64
+	isAdmitted  atomic.Bool
 	// unparsed is the start of a WebSocket frame, and fragments that of a message.
 	unparsed, fragments       []byte
 	isWebSocket, isFragmented bool
@@ -45,7 +49,7 @@ func (c *Conn) Respond(write func(http.ResponseWriter)) {
 	if l == nil {
 		return
 	}
-	l.response.reset()
+	l.response.reset(c)
 	write(&l.response)
 	c.send(l.response.encode(l.now))
 	if len(l.response.header["Connection"]) > 0 {
@@ -55,6 +59,7 @@ func (c *Conn) Respond(write func(http.ResponseWriter)) {
 
 func (c *Conn) send(data []byte) {
 	if _, err := c.stream.Write(data); err != nil {
+		c.loop.server.UnwritableConnections.Add(1)
 		c.Close()
 	}
 }

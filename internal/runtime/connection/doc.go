@@ -12,6 +12,9 @@
 // An event loop reads all its ready connections once per tick and gives them to its Handler as one batch, so it needs
 // neither a goroutine nor a buffer for each. It never waits for a client: one that does not read its replies is closed.
 //
+// A server at its limit evicts the connections that have been silent longest (idle.go). If it stays there it is full, and beyond a margin
+// it keeps no further player. It still accepts connections, because only a request shows whose they are (capacity.go).
+//
 // The loop is not a second HTTP server. It takes only a request that arrives whole and uses no optional syntax. At the
 // first request that is anything else, the connection goes to net/http with those bytes unread, and so does HTTP/2.
 // Every HTTP error, limit and protocol feature is therefore net/http's.

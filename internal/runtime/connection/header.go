@@ -39,7 +39,7 @@ func (h *headerLimiter) acceptBytes(data []byte) bool {
 	return h.lineCount <= maxHeaderLineCount
 }
 
-// trackRequests is the http.Server's ConnState.
+// trackRequests tells a connection's headerLimiter where each request starts and ends.
 func trackRequests(connection net.Conn, state http.ConnState) {
 	handed, isHanded := connection.(interface{ getHanded() *handedConn })
 	if !isHanded {

@@ -113,8 +113,6 @@ func (l *Loop) remove(c *Conn) {
 func (l *Loop) run() {
 	defer func() { _ = unix.Close(l.poller) }()
 	ctx := l.server.ctx
-	idleTimeout := l.server.http.IdleTimeout
-	checkedAt := time.Now()
 	for ctx.Err() == nil {
 		if l.connectionCount.Load() == 0 {
 			select {
@@ -123,16 +121,12 @@ func (l *Loop) run() {
 			}
 		}
 		l.runTick()
-		if time.Since(checkedAt) >= idleTimeout/8 {
-			checkedAt = time.Now()
-			l.closeIdleConnections(idleTimeout)
-		}
 	}
 	// The requests that have already arrived are still answered.
 	for range l.connectionCount.Load()/maxBatchLength + 1 {
 		l.serveBatch()
 	}
-	l.closeIdleConnections(0)
+	l.closeConnections()
 }
 
 // runTick serves one batch, and waits for the next tick unless more connections are ready.
@@ -203,6 +197,7 @@ func (l *Loop) serveConnection(c *Conn) {
 }
 
 func (l *Loop) serveRequest(c *Conn, data []byte) {
+	c.SetIdleTimeout(0)
 	if l.request.parse(data, c) && l.handler.TakeRequest(c, &l.request.request) {
 		return
 	}
@@ -211,12 +206,10 @@ func (l *Loop) serveRequest(c *Conn, data []byte) {
 	go l.server.handOff(c, newHandedConn(c, data))
 }
 
-func (l *Loop) closeIdleConnections(timeout time.Duration) {
+func (l *Loop) closeConnections() {
 	l.Do(func() {
 		for _, c := range l.connections {
-			if l.now.Sub(c.activeAt) >= timeout {
-				c.Close()
-			}
+			c.Close()
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 // response is a buffering http.ResponseWriter.
 type response struct {
+	connection    *Conn
 	header        http.Header
 	status        int
 	body, encoded []byte
@@ -17,7 +18,8 @@ type response struct {
 	dateSeconds int64
 }
 
-func (r *response) reset() {
+func (r *response) reset(c *Conn) {
+	r.connection = c
 	clear(r.header)
 	r.status = 0
 	r.body = r.body[:0]

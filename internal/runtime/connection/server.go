@@ -16,9 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// reservedDescriptorCount is the part of the process's limit that its files, links and admin server keep.
-const reservedDescriptorCount = 2048
-
 // Handler serves the connections of one event loop. Its methods are never called concurrently, and must not block.
 type Handler interface {
 	// TakeRequest returns false to leave request to net/http. Otherwise it must call c.Respond by the end of the next
@@ -36,7 +33,12 @@ type Handler interface {
 type Counters struct {
 	OpenConnections atomic.Int64
 	// Handshakes counts those that completed, and DroppedConnections those that were closed before one started.
-	Handshakes, DroppedConnections atomic.Int64
+	Handshakes, FailedHandshakes, DroppedConnections atomic.Int64
+	// RefusedConnections is the part of DroppedConnections for which there was no descriptor, and ShedConnections counts the
+	// failures of Conn.Admit.
+	RefusedConnections, ShedConnections atomic.Int64
+	// These count the connections that were closed for their idle timeout, to make room, and after a failed write.
+	ExpiredConnections, EvictedConnections, UnwritableConnections atomic.Int64
 }
 
 // Server accepts connections for its event loops and an http.Server.
@@ -50,9 +52,12 @@ type Server struct {
 	loops     []*Loop
 	backlog   backlog
 	// handshakeSlots has an element for each handshake that is using a processor. One of several stays free for the loops.
-	handshakeSlots     chan struct{}
-	handoff            handoffListener
-	maxConnectionCount int64
+	handshakeSlots chan struct{}
+	handoff        handoffListener
+	handed         handoffTable
+	capacity       capacity
+	// evictionTimeout is a time.Duration.
+	evictionTimeout atomic.Int64
 	// ctx ends when the http.Server shuts down.
 	ctx      context.Context
 	listener *os.File
@@ -72,12 +77,12 @@ func NewServer(server *http.Server, listener *net.TCPListener, newHandler func(*
 	if err != nil {
 		return nil, err
 	}
-	descriptorCount := int64(min(limit.Cur, 1<<30))
 	processorCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	s := &Server{
 		http: server, listener: file, backlog: newBacklog(processorCount), handshakeSlots: make(chan struct{}, max(1, processorCount-1)),
-		maxConnectionCount: max(descriptorCount-reservedDescriptorCount, descriptorCount/2),
+		handed: handoffTable{connections: map[net.Conn]*Conn{}},
 	}
+	s.SetDescriptorCount(int64(min(limit.Cur, 1<<30)))
 	if server.TLSConfig != nil {
 		// The server's order decides. HTTP/2 costs three times as much, so only a client with nothing else gets it.
 		server.TLSConfig.NextProtos = []string{"http/1.1", "h2"}
@@ -85,7 +90,11 @@ func NewServer(server *http.Server, listener *net.TCPListener, newHandler func(*
 		// A post-quantum exchange adds a third to a handshake, and nothing on these connections stays secret for years.
 		s.tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384}
 	}
-	server.ConnState = trackRequests
+	server.ConnContext = s.handed.buildContext
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		trackRequests(connection, state)
+		s.handed.recordState(connection, state)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.ctx = ctx
 	s.handoff = handoffListener{address: listener.Addr(), connections: make(chan net.Conn), done: ctx.Done(), cancel: cancel}
@@ -109,6 +118,7 @@ func (s *Server) Serve() error {
 	for _, loop := range s.loops {
 		loops.Go(loop.run)
 	}
+	go s.sweepPeriodically()
 	go s.startHandshakes()
 	go s.acceptConnections()
 	return s.http.Serve(&s.handoff)

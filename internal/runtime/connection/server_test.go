@@ -37,6 +37,9 @@ func describeRequest(writer http.ResponseWriter, request *http.Request) {
 		waitingRequests <- struct{}{}
 		<-waitingRequests
 	}
+	if request.URL.RawQuery == "short" {
+		FindConn(writer, request).SetIdleTimeout(shortIdleTimeout)
+	}
 	_, isFast := writer.(*response)
 	body, _ := io.ReadAll(request.Body)
 	writer.Header().Set("X-Query", "?"+request.URL.RawQuery)

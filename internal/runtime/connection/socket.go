@@ -29,6 +29,8 @@ type socket struct {
 	isDrained bool
 	// holdsSlot is set from the start of a handshake until the server has signed its reply.
 	holdsSlot bool
+	// isEstablished is set once the socket counts in capacity.establishedCount.
+	isEstablished bool
 }
 
 func (s *socket) startBlocking() { s.file = os.NewFile(uintptr(s.descriptor), "socket") }
@@ -130,6 +132,9 @@ func (s *socket) Close() error {
 		return net.ErrClosed
 	}
 	s.server.OpenConnections.Add(-1)
+	if s.isEstablished {
+		s.server.capacity.establishedCount.Add(-1)
+	}
 	if s.file != nil {
 		return s.file.Close()
 	}

@@ -71,6 +71,9 @@ func (h *Host) TakeLoopLoad() float64 {
 	return h.publicServer.TakeLoad()
 }
 
+// GetPublicServer returns nil if the node has no public address. Call it from a task or a tick hook.
+func (h *Host) GetPublicServer() *connection.Server { return h.publicServer }
+
 // StopAccepting refuses new connections to the public address.
 func (h *Host) StopAccepting() { h.publicServer.StopAccepting() }
 

@@ -99,7 +99,8 @@ func compareHealths(a, b memberHealth) int {
 	return cmp.Or(rankHealth(a.health)-rankHealth(b.health), len(a.health.GrantedPops)-len(b.health.GrantedPops))
 }
 
-// recordHealth returns a copy of the health of the healthiest member in the pool of member.
+// recordHealth returns a copy of the health of the healthiest member in the pool of member. It is full only if all that are as
+// healthy are.
 func (n *Node) recordHealth(member topology.NodeID, health *message.EdgeHealth) *message.EdgeHealth {
 	own := memberHealth{member, health, n.now}
 	healths := slices.Insert(slices.DeleteFunc(n.healths[member.GetEntry()], func(known memberHealth) bool {
@@ -107,6 +108,9 @@ func (n *Node) recordHealth(member topology.NodeID, health *message.EdgeHealth) 
 	}), 0, own)
 	n.healths[member.GetEntry()] = healths
 	best := proto.CloneOf(slices.MaxFunc(healths, compareHealths).health)
+	best.IsFull = !slices.ContainsFunc(healths, func(known memberHealth) bool {
+		return !known.health.IsFull && compareHealths(known, memberHealth{health: best}) == 0
+	})
 	comparableCount := sliceutil.CountMatches(healths, func(known memberHealth) bool { return rankHealth(known.health) >= rankHealth(health) })
 	best.IsMinority = 2*sliceutil.CountMatches(healths, func(known memberHealth) bool { return compareHealths(known, own) > 0 }) < comparableCount
 	return best
