@@ -37,6 +37,8 @@ export class EdgeConnection {
   #poll;
   /** @type {EdgeSocket | undefined} */
   #socket;
+  /** The next report opens a socket in place of a lost one. That spreads the handshakes over an interval, and saves that of a poll. */
+  #hasLostSocket = false;
   #backoffMs = MIN_BACKOFF_MS;
   #reconnectAt = 0;
   /** The time at which the player took the reply whose state is in url. */
@@ -91,6 +93,9 @@ export class EdgeConnection {
     this.#reportAt = now + this.#intervalMs;
     if (this.#socket?.isOpen) {
       this.#socket.sendReport(this.#reporter.takeReport(), this.#ceilingKbps);
+    } else if (this.#hasLostSocket) {
+      this.#hasLostSocket = false;
+      this.#openSocket(true);
     } else {
       this.#sendPoll(now);
     }
@@ -101,6 +106,7 @@ export class EdgeConnection {
     this.#poll?.abort();
     this.#poll = undefined;
     this.#closeSocket();
+    this.#hasLostSocket = false;
     this.#reportAt = 0;
   }
 
@@ -185,10 +191,14 @@ export class EdgeConnection {
     this.#url = this.#endpoints[(this.#endpoints.indexOf(endpoint) + 1) % this.#endpoints.length] + this.#url.slice(endpoint.length);
   }
 
-  #openSocket() {
+  /** @param {boolean} [isReportWaiting] A report is due, and becomes a poll at once if the socket fails. */
+  #openSocket(isReportWaiting = false) {
     try {
       this.#socket = new EdgeSocket([this.#url, this.#formatTokenParameter()].filter(Boolean).join('&'), {
-        onOpen: () => (this.#reportAt = 0),
+        onOpen: () => {
+          isReportWaiting = false;
+          this.#reportAt = 0;
+        },
         onDirective: (directive, sentAt) => {
           this.#backoffMs = MIN_BACKOFF_MS;
           this.isUnreachable = false;
@@ -199,15 +209,19 @@ export class EdgeConnection {
           this.#takeSignatures(directive);
           this.requestUrgentReport();
         },
-        onClose: () => this.#delayReconnect(),
+        onClose: () => {
+          this.#delayReconnect();
+          this.#reportAt = isReportWaiting ? 0 : this.#reportAt;
+        },
+        onLost: () => {
+          this.#socket = undefined;
+          this.#hasLostSocket = true;
+        },
         onRedirect: () => {
           this.#delayReconnect();
           this.#reportAt = 0;
         },
-        onMissedReply: () => {
-          this.#selectNextEndpoint();
-          this.#replaceSocket();
-        },
+        onMissedReply: () => this.#replaceSocket(),
         onTimeout: () => {
           this.isUnreachable = true;
           this.#replaceSocket();
@@ -221,6 +235,7 @@ export class EdgeConnection {
 
   /** Gives a new socket one interval before the next poll, whose pooled connection may lead to the same edge. */
   #replaceSocket() {
+    this.#selectNextEndpoint();
     this.#reportAt = performance.now() + this.#intervalMs;
     this.#urgentReportAt = this.#reportAt;
     this.#openSocket();

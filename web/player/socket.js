@@ -10,6 +10,8 @@ const KEEPALIVE_TIMEOUT_MS = 12000;
 const TROUBLE_PATTERN = /,ec=|-age="\d{4,}",com\.kiwara-bytes="0"/;
 const TROUBLE_REPLY_TIMEOUT_MS = 1500;
 const GOING_AWAY_CODE = 1001;
+// The connection ended without a close frame.
+const ABNORMAL_CLOSURE_CODE = 1006;
 // A directive can name one of this many latest reports.
 const REPORT_HISTORY_LENGTH = 32;
 
@@ -19,6 +21,7 @@ const REPORT_HISTORY_LENGTH = 32;
  * @property {(directive: import('./types.js').Directive, sentAt: number) => void} onDirective
  * @property {(directive: import('./types.js').Directive) => void} onLateDirective
  * @property {() => void} onClose The edge closed the socket, or never answered on it. Not called after close().
+ * @property {() => void} onLost The connection broke after it had carried a directive.
  * @property {() => void} onRedirect The edge closed the socket because another edge serves the session better.
  * @property {() => void} onMissedReply A report of trouble got no directive, so the socket was closed.
  * @property {() => void} onTimeout The edge has stopped answering, so the socket was closed.
@@ -45,7 +48,7 @@ export class EdgeSocket {
     this.#socket = new WebSocket(steeringUrl.replace(/^http/, 'ws').replace('/v1/steer?', '/v1/socket?'));
     this.#socket.onopen = listener.onOpen;
     this.#socket.onmessage = (event) => this.#handleDirective(JSON.parse(event.data));
-    this.#socket.onclose = (event) => this.#handleFailure(event.code === GOING_AWAY_CODE ? listener.onRedirect : listener.onClose);
+    this.#socket.onclose = (event) => this.#handleFailure(this.#selectCloseCallback(event.code));
     this.#restartReceiveTimer(REPLY_TIMEOUT_MS, listener.onClose);
   }
 
@@ -75,6 +78,14 @@ export class EdgeSocket {
     clearTimeout(this.#replyTimer);
     Object.assign(this.#socket, {onopen: null, onmessage: null, onclose: null});
     this.#socket.close();
+  }
+
+  /** @param {number} code */
+  #selectCloseCallback(code) {
+    if (code === GOING_AWAY_CODE) {
+      return this.#listener.onRedirect;
+    }
+    return code === ABNORMAL_CLOSURE_CODE && this.#sequence > 0 ? this.#listener.onLost : this.#listener.onClose;
   }
 
   /** @param {import('./types.js').Directive} directive */

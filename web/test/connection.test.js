@@ -65,11 +65,35 @@ test('a RELOAD-URI of another origin moves the socket', async (context) => {
 test('a closed socket is replaced by polls with the newest state, and is opened again', async (context) => {
   const {page, socket} = await openSocket(context);
   await socket.push({'X-SEQUENCE': 1, 'RELOAD-URI': 'https://edge.example/v1/steer?state=2'});
-  socket.onclose({code: 1006});
+  socket.onclose({code: 1008});
   await page.advance(2000);
   assert.equal(page.polls[1].url.searchParams.get('state'), '2');
   await page.answerPoll();
   assert.equal(page.sockets.length, 2);
+});
+
+for (const isOpened of [true, false]) {
+  test(`a lost socket is replaced at the next report, and followed by a poll at once unless that opens: ${isOpened}`, async (context) => {
+    const {page, socket} = await openSocket(context);
+    await socket.push({'X-SEQUENCE': 1, 'RELOAD-URI': 'https://edge.example/v1/steer?state=2'});
+    socket.onclose({code: 1006});
+    await page.advance(1500);
+    assert.equal(page.sockets.length, 1);
+    await page.advance(600);
+    assert.equal(page.sockets[1].url, 'wss://edge.example/v1/socket?state=2&token=T');
+    await (isOpened ? page.sockets[1].open() : page.sockets[1].onclose({code: 1006}));
+    await page.advance(100);
+    assert.deepEqual([page.sockets[1].reports.length, page.polls[1]?.url.searchParams.get('state')], isOpened ? [1, undefined] : [0, '2']);
+  });
+}
+
+test('a socket without a renewal is replaced at the next known edge', async (context) => {
+  const {page, socket} = await openSocket(context);
+  await socket.push({'X-SEQUENCE': 1, 'RELOAD-URI': 'https://peer.example/v1/steer?state=2'});
+  await page.sockets[1].open();
+  await page.sockets[1].push({'X-SEQUENCE': 1, 'RELOAD-URI': 'https://peer.example/v1/steer?state=3'});
+  await page.advance(8100);
+  assert.equal(page.sockets[2].url, 'wss://edge.example/v1/socket?state=3&token=T');
 });
 
 test('a socket that its edge closes with 1001 is followed by a poll at once', async (context) => {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
 	"strconv"
 	"time"
@@ -45,11 +46,11 @@ type Report struct {
 	CeilingKbps int
 }
 
-// OpenSocket upgrades c, by deadline, with the query of /v1/socket.
+// OpenSocket upgrades c, by deadline, with the query of /v1/socket. The status 503, as of a full edge, is an error but no invalid reply.
 func (c *Conn) OpenSocket(query string, deadline time.Time) error {
 	_ = c.SetDeadline(deadline)
 	unread, _, err := ws.Dialer{}.Upgrade(c.Conn, &url.URL{Host: c.host, Path: "/v1/socket", RawQuery: query})
-	if status, isRefused := errors.AsType[ws.StatusError](err); isRefused {
+	if status, isRefused := errors.AsType[ws.StatusError](err); isRefused && status != http.StatusServiceUnavailable {
 		return fmt.Errorf("%w: %w", ErrInvalidReply, status)
 	}
 	if err != nil {

@@ -21,7 +21,8 @@ const (
 // socketSchedule says when a module opens a WebSocket, and when it polls, as in web/player/connection.js.
 type socketSchedule struct {
 	// opensSocket means that the next report opens a socket.
-	opensSocket bool
+	// hasLostSocket means that this socket replaces a broken one, so its failure is followed by a poll at once.
+	opensSocket, hasLostSocket bool
 	// reconnectAt is the time from which the reply to a poll sets opensSocket. backoff is its last mean delay, or 0.
 	reconnectAt time.Time
 	backoff     time.Duration
@@ -39,12 +40,16 @@ func (s *socketSchedule) delayReconnect(now time.Time) {
 // openSocket sends report on a new WebSocket. Later reports are polls until that is open, and then it gets a new report instead.
 func (v *viewer) openSocket(target *edgeTarget, address plant.ReturnAddress, report *player.Report) {
 	l := &link{viewer: v, edge: target, address: address, socket: &socketState{}}
-	v.socketLink, v.opensSocket = l, false
+	isReportWaiting := v.hasLostSocket
+	v.socketLink, v.opensSocket, v.hasLostSocket = l, false, false
 	sentAt := v.sentAt
 	deadline := sentAt.Add(requestTimeout)
 	v.dial(l, deadline, func(err error) {
 		if err != nil {
 			v.endSocket(l, err)
+			if isReportWaiting {
+				v.client.Enqueue(address.ReportAtOnce)
+			}
 			return
 		}
 		v.client.setDeadline(l, deadline)
@@ -72,6 +77,9 @@ func (v *viewer) endSocket(l *link, err error) {
 		v.opensSocket, v.pollAt = true, now.Add(v.reportInterval)
 		v.failLink(l, err)
 		v.client.Enqueue(l.address.ReportAtOnce)
+	case hasDelivered && !errors.Is(err, client.ErrGoingAway) && !errors.Is(err, client.ErrInvalidReply):
+		v.opensSocket, v.hasLostSocket = true, true
+		v.failLink(l, err)
 	case !hasDelivered && v.pollLink != nil:
 		// The polls keep their connection, and so their edge.
 		v.delayReconnect(now)

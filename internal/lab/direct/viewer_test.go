@@ -66,3 +66,15 @@ func TestFailedSocketKeepsThePollConnectionAndDoublesTheBackoff(t *testing.T) {
 		t.Error("the reply to a poll opens a socket during the backoff")
 	}
 }
+
+func TestModuleReportsAtOnceAfterAPollThatOutlastedItsInterval(t *testing.T) {
+	for remaining, expectedCount := range map[time.Duration]int{time.Hour: 1, 0: 2} {
+		actionCount := 0
+		v := &viewer{client: &Client{Options: Options{Enqueue: func(func()) { actionCount++ }}}}
+		v.reportInterval = 2 * time.Second
+		v.pollLink = &link{isBusy: true, poll: pendingPoll{deadline: time.Now().Add(remaining)}}
+		if v.endPollLink(v.pollLink, io.EOF); actionCount != expectedCount {
+			t.Errorf("a poll that failed %v before its deadline caused %d actions, expected %d", remaining, actionCount, expectedCount)
+		}
+	}
+}
