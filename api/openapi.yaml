@@ -153,7 +153,7 @@ paths:
           schema: {type: string}
         - name: replicated
           in: query
-          description: Every edge of the region gets this batch, so each uses only the sessions that poll it.
+          description: The edge uses only the lines of its own sessions, because every edge of the region gets this batch, or the sender routes by /v1/session-lookups.
           schema: {type: boolean}
       requestBody:
         required: true
@@ -168,6 +168,46 @@ paths:
         "403": {$ref: "#/components/responses/WrongCredential"}
         "413": {$ref: "#/components/responses/Problem"}
         "503": {$ref: "#/components/responses/Problem"}
+  /v1/session-lookups:
+    post:
+      operationId: lookUpSessions
+      tags: [edge]
+      summary: The sessions whose log lines this edge uses, so that a sender can ship each line to one edge.
+      security: [{provider: []}, {log-stream: []}]
+      parameters:
+        - name: counts
+          in: query
+          description: The sender's lines since its last report, which the edge adds to steer_reporter_log_lines_total.
+          style: form
+          explode: true
+          schema:
+            type: object
+            properties:
+              delivered: {type: integer, minimum: 0}
+              unneeded: {type: integer, minimum: 0}
+              unattributed: {type: integer, minimum: 0}
+              stale: {type: integer, minimum: 0}
+              overflow: {type: integer, minimum: 0}
+              failed: {type: integer, minimum: 0}
+      requestBody:
+        description: One session per line, at most 1 MiB. A line is the first 16 characters of the playback token or, for a passive player, the token, a space and the PoP's name.
+        content: {text/plain: {}}
+      responses:
+        "200":
+          description: Indexes of lines, from 0.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [owned, tentative]
+                properties:
+                  owned: {type: array, items: {type: integer}}
+                  tentative: {type: array, items: {type: integer}, description: Sessions that only a gate renews here. Prefer an edge that owns them.}
+        "400": {$ref: "#/components/responses/Problem"}
+        "401": {$ref: "#/components/responses/InvalidCredential"}
+        "403": {$ref: "#/components/responses/WrongCredential"}
+        "413": {$ref: "#/components/responses/Problem"}
   /v1/reports:
     post:
       operationId: exchangePackedReports

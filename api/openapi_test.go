@@ -283,6 +283,12 @@ func (c *contract) checkCDNEndpoints(token string) {
 	c.expectStatus(http.StatusServiceUnavailable, replaceBody(log, string(encoded)))
 	c.expectStatus(http.StatusBadRequest, replaceInTarget(log, "true", "yes"))
 	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(log, strings.Repeat("x", 1<<20+1)))
+	lookup := call{method: http.MethodPost, target: "/v1/session-lookups?failed=1", contentType: "text/plain", credential: pki.LogStream}
+	if result := c.expectSuccess(http.StatusOK, replaceBody(lookup, "00000000deadbeef\n"+token[:16])); !bytes.Contains(result, []byte(`"owned":[1]`)) {
+		c.t.Errorf("the result is %s, expected that the edge owns the second session", result)
+	}
+	c.expectStatus(http.StatusBadRequest, replaceBody(lookup, "x"))
+	c.expectStatus(http.StatusRequestEntityTooLarge, replaceBody(lookup, strings.Repeat("x", 1<<20+1)))
 	c.expectSuccess(http.StatusOK, call{
 		method: http.MethodPost, target: "/v1/reports", contentType: "application/vnd.steer.packed.v1", credential: pki.LogStream, body: string(make([]byte, 58)),
 	})

@@ -42,7 +42,7 @@ func testPopFindsPool(s shell) {
 	s.requireFailure("gate --stream-map streams.json "+flags, "--edges or --pools")
 	flags += " --pools " + strings.Replace(edge.Listener.Addr().String(), "127.0.0.1", "localhost", 1)
 	s.startCommand("gate --stream-map streams.json --listen "+gateAddress+" "+flags, "gate.log")
-	s.startCommand("pop-reporter --capacity-kbps 1000000 --access-log access.jsonl "+flags, "reporter.log")
+	s.startCommand("pop-reporter --access-log access.jsonl "+flags, "reporter.log")
 	launchertest.WaitUntil(s, "the edge has a push stream and log lines", func() bool {
 		fmt.Fprintf(log, `{"time":%d,"bytes":1}`+"\n", time.Now().Unix())
 		_, hasStream := paths.Load(gate.PushPath)

@@ -20,13 +20,14 @@ const loggedViewerCount = 40
 // loggedAudience is passive players on PoPs without a gate, whose log both edges get.
 type loggedAudience struct {
 	*regionFixture
+	t      *testing.T
 	tokens []playback.State
 	// flags are those of each line. A line without CMCD has none.
 	flags player.ReportFlags
 }
 
 func newLoggedAudience(t *testing.T, flags player.ReportFlags) *loggedAudience {
-	a := &loggedAudience{regionFixture: newRegionFixture(roletest.NewDeployment()), flags: flags}
+	a := &loggedAudience{regionFixture: newRegionFixture(roletest.NewDeployment()), t: t, flags: flags}
 	for index := range loggedViewerCount {
 		state := playback.NewState(uint64(index+1), 0, a.now+clock.Hour)
 		state.Kind = player.Passive
@@ -47,8 +48,14 @@ func (a *loggedAudience) play(duration clock.Millis) (acceptedCount int) {
 			for _, token := range a.tokens {
 				line := polling.Measurement{At: a.now, Path: token.Path, Flags: a.flags, BitrateKbps: 730}
 				records := []polling.Record{{State: token, Measurement: line, Source: polling.FromReplicatedLog}}
+				// A reporter sends the line to an edge that owns the session.
+				var ownerships [1]polling.Ownership
+				e.FindOwnerships(a.now, records, ownerships[:])
 				if e.HandleRecords(a.now, records); records[0].Outcome == polling.RecordAccepted {
 					acceptedCount++
+				}
+				if (ownerships[0] == polling.OwnedByLog) != (records[0].Outcome == polling.RecordAccepted) {
+					a.t.Fatalf("the ownership is %d, and the line's outcome %d", ownerships[0], records[0].Outcome)
 				}
 			}
 		}
@@ -127,7 +134,7 @@ func TestPassivePlayerOfAReplicatedLogCountsAfterItsPoolMemberHasEnded(t *testin
 	pool := deployment.Nodes[slices.IndexFunc(deployment.Nodes, func(node config.Node) bool { return node.Name == "edge-2" })]
 	pool.Name, pool.IsPool = "pool", true
 	deployment.Nodes = append(deployment.Nodes, pool)
-	a := &loggedAudience{regionFixture: newRegionFixture(deployment), tokens: []playback.State{playback.NewState(1, 0, roletest.Start+clock.Hour)}}
+	a := &loggedAudience{regionFixture: newRegionFixture(deployment), t: t, tokens: []playback.State{playback.NewState(1, 0, roletest.Start+clock.Hour)}}
 	a.tokens[0].Kind, a.tokens[0].Path, a.tokens[0].Ceiling.Clock = player.Passive, roletest.AlphaPop, player.NewClockID(99)
 	if acceptedCount := a.play(clock.Minute); acceptedCount > 1 {
 		t.Errorf("%d edges accepted the line, expected at most 1", acceptedCount)

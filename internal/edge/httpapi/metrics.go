@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/protocol/logship"
 )
 
 type metrics struct {
@@ -12,6 +13,7 @@ type metrics struct {
 	records        [polling.RecordOutcomeCount]prometheus.Counter
 	invalidRecords prometheus.Counter
 	badKeys        prometheus.Counter
+	reporterLines  [logship.OutcomeCount]prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -26,6 +28,11 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		Name: "steer_cmcd_bad_keys_total", Help: "CMCD keys that were dropped because they were malformed or out of range.",
 	})
 	registerer.MustRegister(badKeys)
+	countReporterLines := newOutcomes("steer_reporter_log_lines_total", "Lines of the PoPs' access logs. Each reporter tells any one edge of its counts.")
+	var reporterLines [logship.OutcomeCount]prometheus.Counter
+	for outcome, name := range logship.OutcomeNames {
+		reporterLines[outcome] = countReporterLines(name)
+	}
 	return metrics{
 		polls: [...]prometheus.Counter{
 			polling.Decided: polls("decided"), polling.RateLimited: polls("rate_limited"), polling.Shed: polls("shed"),
@@ -37,6 +44,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		},
 		invalidRecords: records("invalid"),
 		badKeys:        badKeys,
+		reporterLines:  reporterLines,
 	}
 }
 

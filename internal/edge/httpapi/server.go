@@ -16,6 +16,7 @@ import (
 	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/protocol/latelog"
 	"kiwara.example/steer/internal/protocol/linesample"
+	"kiwara.example/steer/internal/protocol/logship"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -43,6 +44,7 @@ type Edge interface {
 	Join(now clock.Millis, state *playback.State) (pathways player.Pathways, isAdmitted bool)
 	HandlePolls(now clock.Millis, polls []polling.Poll)
 	HandleRecords(now clock.Millis, records []polling.Record)
+	FindOwnerships(now clock.Millis, records []polling.Record, ownerships []polling.Ownership)
 	CountLogLines(now clock.Millis, key linesample.Key, lines []linesample.Line, newestAt clock.Millis) (version uint64)
 	IsLogTextHashed(now clock.Millis, window topology.BudgetWindow) (isTextHashed bool, changed <-chan struct{})
 	CheckLogLinesStored(now clock.Millis, version uint64, firstWindow topology.BudgetWindow) (changed <-chan struct{})
@@ -126,6 +128,7 @@ func (s *Server) Mount(mux *http.ServeMux) {
 		"GET " + ModulePath:          handleModule,
 		"POST " + SessionsPath:       s.rejections.wrapHandler(secrets.RequireToken(http.HandlerFunc(s.handleCreateSession), pki.Backend)),
 		"POST " + CDNLogsPath:        acceptDeliveryCredentials(secrets.RequireProviderToken(s.handleCDNLogs, pki.LogStream)),
+		"POST " + logship.LookupPath: secrets.RequireProviderToken(s.handleSessionLookup, pki.LogStream).ServeHTTP,
 		"GET " + fastlyChallengePath: handleFastlyChallenge,
 		"GET " + gate.GrantPath:      secrets.RequireProviderToken(s.handleGateGrant, pki.Pop).ServeHTTP,
 		"GET " + gate.PushPath:       secrets.RequireProviderToken(s.handleGatePushes, pki.Pop).ServeHTTP,

@@ -11,6 +11,7 @@ import (
 
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/protocol/logship"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
@@ -142,4 +143,19 @@ func TestReplicatedLogIsUsedOnlyWhereTheSessionPolls(t *testing.T) {
 	line := v.buildLogLine("cdn-a", http.StatusOK, "bl=3000")
 	expectEqual(t, "result at the session's edge", f.postLog("replicated=true", line), logResult{Accepted: 1})
 	expectEqual(t, "result at another edge", f.startPeer().postLog("replicated=true", line), logResult{Ignored: 1})
+}
+
+func TestLookupNamesTheSessionsWhoseLinesTheEdgeUses(t *testing.T) {
+	f := newFixture(t)
+	v := f.startPlaying(popA)
+	const unknownCount = 2 * logChunkLength
+	body := strings.Repeat("00000000deadbeef\n", unknownCount) + v.token[:16] + "\r\n" + v.token + " cdn-z\n" + v.token + " cdn-a"
+	lookUp := func(at *fixture) string {
+		return fmt.Sprint(decodeResponse[logship.LookupResult](t, at.sendAs(pki.LogStream, http.MethodPost, logship.LookupPath, body), http.StatusOK))
+	}
+	expectEqual(t, "result at the session's edge", lookUp(f), fmt.Sprintf("{[%d %d] []}", unknownCount, unknownCount+2))
+	expectEqual(t, "result at another edge", lookUp(f.startPeer()), "{[] []}")
+	*f.now += 4 * interval
+	expectEqual(t, "result after the player has left", lookUp(f), "{[] []}")
+	expectEqual(t, "status of a negative count", f.sendAs(pki.LogStream, http.MethodPost, logship.LookupPath+"?failed=-1", "").Code, http.StatusBadRequest)
 }

@@ -16,7 +16,7 @@ type RecordSource uint8
 const (
 	// FromLog is a line of a CDN's log. The CDN is authenticated, so Measurement.At is its timestamp.
 	FromLog RecordSource = iota
-	// FromReplicatedLog is a line that every edge of the region receives. Only the session's own edge uses it.
+	// FromReplicatedLog is a line that other edges may receive too, or that its sender has routed. Only the session's own edge uses it.
 	FromReplicatedLog
 	// FromPlayer is a CMCD event. Measurement.At is on the player's clock, or is 0 if the event has no timestamp.
 	FromPlayer
@@ -53,7 +53,14 @@ type Record struct {
 // HandleRecords adds each record to the next report of its session. If the player does not poll this edge, the record
 // becomes a report by itself.
 func (h *Handler) HandleRecords(now clock.Millis, records []Record) {
-	// The loads of the first two loops are independent, so the processor overlaps their cache misses.
+	h.findSessions(records)
+	for index := range records {
+		records[index].Outcome = h.handleRecord(now, &records[index])
+	}
+}
+
+// findSessions sets the session of each record. The loads of its loops are independent, so the processor overlaps their cache misses.
+func (h *Handler) findSessions(records []Record) {
 	for index := range records {
 		records[index].session = h.core.FindSession(records[index].State.GetKey())
 	}
@@ -61,9 +68,6 @@ func (h *Handler) HandleRecords(now clock.Millis, records []Record) {
 		if s := records[index].session; s != nil {
 			h.prefetched += s.polledAt + s.lastUsedAt + s.renewedAt
 		}
-	}
-	for index := range records {
-		records[index].Outcome = h.handleRecord(now, &records[index])
 	}
 }
 
@@ -77,18 +81,13 @@ func (h *Handler) handleRecord(now clock.Millis, record *Record) RecordOutcome {
 	case record.Source != FromPlayer && (now-m.At > telemetry.MaxWindow || now-m.At < -clock.MaxSkew):
 		return RecordStale
 	}
-	isPolling := s != nil && s.isPolling(now, interval)
-	isOwned := isPolling || s != nil && s.isRenewedByGate(now)
-	isLogged := false
-	if !isPolling && h.isShownOnlyByLog(record) {
-		isLogged = h.core.OwnsLoggedSession(now, &record.State)
-		isOwned = isLogged
-		if !isLogged && s != nil && s.isLogged {
-			s.isLogged = false
-			h.core.ReleaseLoggedSession(record.State.GetKey())
-		}
+	ownership := h.findOwnership(now, record)
+	isPolling, isLogged := ownership == OwnedByPolls, ownership == OwnedByLog
+	if ownership == NotOwned && s != nil && s.isLogged && h.isShownOnlyByLog(record) {
+		s.isLogged = false
+		h.core.ReleaseLoggedSession(record.State.GetKey())
 	}
-	if record.Source == FromReplicatedLog && !isOwned {
+	if record.Source == FromReplicatedLog && ownership == NotOwned {
 		return RecordIgnored
 	}
 	if s == nil || s.firstUsedAt == 0 {

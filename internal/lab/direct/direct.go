@@ -2,8 +2,9 @@
 //
 //	module player     its own WebSocket
 //	standard player   its own connection, with a poll for each TTL
-//	passive player    none: its gate renews its grant, and its PoP ships log lines
+//	passive player    none: its gate renews its grant
 //	joiner            the session API, on the backend's connections
+//	PoP               the log lines of every player, from a reporter or a commercial CDN's stream
 //	self-run gate     a stream of grants from each edge
 //
 // It holds the run's signing keys. It uses them to give the viewers of time 0 a playback token, and to check that each
@@ -40,9 +41,7 @@ const (
 
 	// requestTimeout is that of the browser module. It includes the handshake.
 	requestTimeout = 4 * time.Second
-	// logSteps is the interval at which logs are shipped.
-	logSteps = 5
-	// sweepSteps is the interval at which the connections of ended sessions are closed. It is a multiple of logSteps.
+	// sweepSteps is the interval at which the connections of ended sessions are closed.
 	sweepSteps = 20
 )
 
@@ -74,6 +73,7 @@ type Client struct {
 	edges     map[topology.NodeID]*edgeTarget
 	viewers   map[uint64]*viewer
 	stepCount int
+	logs      cdnLogs
 
 	// mutex guards the fields below, and those of each viewer and link.
 	mutex sync.Mutex
@@ -87,8 +87,6 @@ type edgeTarget struct {
 	address, baseURL string
 	dialer           client.Dialer
 	requestSlots     chan struct{}
-	// records holds the log lines that have not been shipped.
-	records []polling.Record
 }
 
 // New returns a client whose requests and streams end with ctx.
@@ -140,6 +138,7 @@ func (c *Client) findViewer(session uint64, address plant.ReturnAddress) *viewer
 // Connect opens the gates' streams, and in the course of duration the connections of the viewers of time 0.
 func (c *Client) Connect(audience *plant.Audience, duration time.Duration) {
 	c.openGateStreams(audience)
+	c.openLogs(audience)
 	var actions []func()
 	for _, initial := range audience.ListInitialPlayers() {
 		v := c.findViewer(initial.State.Session, initial.ReturnAddress)
@@ -156,19 +155,11 @@ func (c *Client) SendBatches(batches []*plant.Batch) {
 	for _, batch := range batches {
 		actions = c.appendActions(actions, batch)
 	}
+	c.stepCount++
+	c.shipLogs()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.scheduleEvenly(actions, plant.StepMs.Duration())
-	c.stepCount++
-	if c.stepCount%logSteps != 0 {
-		return
-	}
-	for _, target := range c.edges {
-		if len(target.records) > 0 {
-			go c.shipLog(target, target.records)
-			target.records = nil
-		}
-	}
 	if c.stepCount%sweepSteps != 0 {
 		return
 	}
@@ -184,7 +175,7 @@ func (c *Client) SendBatches(batches []*plant.Batch) {
 func (c *Client) appendActions(actions []func(), batch *plant.Batch) []func() {
 	target := c.findEdge(batch.Edge)
 	addresses := batch.Split()
-	target.records = append(target.records, batch.Records...)
+	c.writeLogLines(batch)
 	for index, report := range batch.Reports {
 		address := addresses.Reports[index]
 		v := c.findViewer(report.Session, address)

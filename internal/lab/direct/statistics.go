@@ -28,6 +28,9 @@ type Statistics struct {
 	SharedRequests client.Histogram `json:"shared_requests_by_ms"`
 	// Outages holds the times from the last reply before the loss of a connection to the next reply.
 	Outages client.Histogram `json:"outages_by_ms"`
+	// LogLineCount is the number of lines that the PoPs wrote, and LostLogLineCount of those that failed to reach an edge.
+	LogLineCount     int64 `json:"log_line_count"`
+	LostLogLineCount int64 `json:"lost_log_line_count"`
 }
 
 // Merge adds the statistics of another generator.
@@ -41,6 +44,8 @@ func (s *Statistics) Merge(other Statistics) {
 	s.Pushes.Merge(other.Pushes)
 	s.SharedRequests.Merge(other.SharedRequests)
 	s.Outages.Merge(other.Outages)
+	s.LogLineCount += other.LogLineCount
+	s.LostLogLineCount += other.LostLogLineCount
 }
 
 // Err returns an error if a reply was invalid.
@@ -65,6 +70,7 @@ func (s *Statistics) Print(output io.Writer) {
 	printHistogram("pushes", s.Pushes)
 	printHistogram("joins, CDN calls", s.SharedRequests)
 	printHistogram("reconnections", s.Outages)
+	fmt.Fprintf(output, "%-18s%d, of which %d were lost\n", "log lines", s.LogLineCount, s.LostLogLineCount)
 }
 
 // Progress describes one generator's connections since the previous call of TakeProgress.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/protocol/logship"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/storage/vfs"
 )
@@ -56,7 +57,7 @@ func (f *faultFixture) readLog() {
 		f.startMeter()
 		f.isDown = false
 	}
-	require.NoError(f, f.read(f.now, func([]byte) {}))
+	require.NoError(f, f.read(f.now, func(clock.Millis, *logship.Line) {}))
 }
 
 func (f *faultFixture) sendReport() {
@@ -213,9 +214,15 @@ func TestStateOfAnEarlierReleaseContinues(t *testing.T) {
 	}
 }
 
+func (f *faultFixture) newReporter() *reporter {
+	logger := slog.New(slog.DiscardHandler)
+	router := logship.NewRouter(f.Context(), logship.Options{ListEdges: func() []*logship.Edge { return nil }, Logger: logger})
+	return &reporter{Options: Options{Logger: logger}, meter: f.meter, router: router}
+}
+
 func TestReportedReadingSurvivesACrash(t *testing.T) {
 	f := newFaultFixture(t, 1)
-	r := &reporter{Options: Options{Logger: slog.New(slog.DiscardHandler)}, meter: f.meter}
+	r := f.newReporter()
 	f.serveRequests()
 	for deadline := time.Now().Add(time.Minute); r.saved.at != f.now && time.Now().Before(deadline); {
 		require.NoError(t, r.sendReport(f.now))
@@ -229,7 +236,7 @@ func TestReportedReadingSurvivesACrash(t *testing.T) {
 func TestFailedSaveLetsNoReportedLineCountAgain(t *testing.T) {
 	for _, isRemovable := range []bool{true, false} {
 		f := newFaultFixture(t, 1)
-		r := &reporter{Options: Options{Logger: slog.New(slog.DiscardHandler)}, meter: f.meter}
+		r := f.newReporter()
 		temporaryPath := f.statePath + ".tmp"
 		require.NoError(t, os.Mkdir(temporaryPath, 0o700))
 		if !isRemovable {
@@ -261,7 +268,7 @@ func (f *faultFixture) takeReading(r *reporter) reading {
 
 func TestFullLogDiskStopsTheMeterAndStartsANewEpoch(t *testing.T) {
 	f := newFaultFixture(t, 1)
-	r := &reporter{Options: Options{Logger: slog.New(slog.DiscardHandler)}, meter: f.meter}
+	r := f.newReporter()
 	var readings []reading
 	for _, usage := range []vfs.DiskUsage{{}, {TotalBytes: 1 << 30}, {TotalBytes: 1 << 30, AvailableBytes: 1 << 29}} {
 		f.getDiskUsage = func(string) (vfs.DiskUsage, error) { return usage, nil }
@@ -274,7 +281,7 @@ func TestFullLogDiskStopsTheMeterAndStartsANewEpoch(t *testing.T) {
 
 func TestReadingThatCannotBeSavedKeepsItsTime(t *testing.T) {
 	f := newFaultFixture(t, 1)
-	r := &reporter{Options: Options{Logger: slog.New(slog.DiscardHandler)}, meter: f.meter}
+	r := f.newReporter()
 	before, statePath := f.takeReading(r), f.statePath
 	f.statePath = filepath.Join(f.logPath, "unreachable")
 	f.serveRequests()
@@ -300,7 +307,7 @@ func TestRestartOnAFullStateDiskKeepsMetering(t *testing.T) {
 		f.readLog()
 		f.serveRequests()
 		fillDisk()
-		r := &reporter{Options: Options{Logger: slog.New(slog.DiscardHandler)}, meter: f.meter}
+		r := f.newReporter()
 		if metered := f.takeReading(r); metered.at != f.now || metered.cumulativeBytes != f.servedBytes {
 			t.Errorf("hasState %t: the reading is %+v, expected %d bytes at %d", hasState, metered, f.servedBytes, f.now)
 		}

@@ -14,7 +14,7 @@ import (
 
 	"github.com/valyala/fastjson"
 
-	"kiwara.example/steer/internal/protocol/telemetry"
+	"kiwara.example/steer/internal/protocol/logship"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/storage/durable"
 	"kiwara.example/steer/internal/storage/vfs"
@@ -141,8 +141,8 @@ func (m *meter) restartCounter() {
 	m.cumulativeBytes, m.cumulativeRequests = 0, 0
 }
 
-// read counts the log's new lines, and passes those of a session that are recent enough for steering to ship, in batches.
-func (m *meter) read(now clock.Millis, ship func(lines []byte)) error {
+// read counts the log's new lines, and passes each valid one to ship.
+func (m *meter) read(now clock.Millis, ship func(now clock.Millis, line *logship.Line)) error {
 	hasLostLines, err := m.log.refresh(now)
 	if err != nil {
 		return err
@@ -152,22 +152,14 @@ func (m *meter) read(now clock.Millis, ship func(lines []byte)) error {
 		m.restartCounter()
 	}
 	m.checkLogDisk()
-	var batch []byte
-	err = m.log.readLines(now, func(line []byte) clock.Millis {
-		line, at := m.countLine(now, line)
-		if now-at <= telemetry.MaxWindow && !bytes.Contains(line, []byte(`"token":""`)) {
-			batch = append(batch, line...)
+	var line logship.Line
+	return m.log.readLines(now, func(text []byte) clock.Millis {
+		var isValid bool
+		if line, isValid = m.countLine(now, text); isValid {
+			ship(now, &line)
 		}
-		if len(batch) >= maxBatchBytes {
-			ship(batch)
-			batch = nil
-		}
-		return at
+		return line.At
 	})
-	if len(batch) > 0 {
-		ship(batch)
-	}
-	return err
 }
 
 // checkLogDisk starts a new epoch when the log's disk becomes full. Some file systems state no size.
@@ -184,44 +176,22 @@ func (m *meter) checkLogDisk() {
 	m.isLogDiskFull = isFull
 }
 
-// countLine returns the valid part of text and its time, which is 0 if there is none.
-func (m *meter) countLine(now clock.Millis, text []byte) ([]byte, clock.Millis) {
-	line, at, byteCount, err := parseLine(&m.parser, text)
+// countLine returns the valid part of text, or the zero value and false.
+func (m *meter) countLine(now clock.Millis, text []byte) (line logship.Line, isValid bool) {
+	line, err := logship.ParseLine(&m.parser, text)
 	if err != nil {
 		if now-m.warnedAt >= clock.Minute {
 			m.warnedAt = now
 			m.logger.Error("an access log line is not metered; use the log format of pop.conf", "error", err)
 		}
-		return nil, 0
+		return line, false
 	}
-	m.cumulativeBytes += byteCount
+	m.cumulativeBytes += line.ByteCount
 	m.cumulativeRequests++
-	if now-at <= loadPeriod {
-		m.recentBytes[min(at, now)/loadStep] += byteCount
+	if now-line.At <= loadPeriod {
+		m.recentBytes[min(line.At, now)/loadStep] += line.ByteCount
 	}
-	return line, at
-}
-
-// parseLine skips the start of a line that a power loss or a full disk has cut off, after which nginx appends the next one.
-func parseLine(parser *fastjson.Parser, text []byte) (line []byte, at clock.Millis, byteCount int64, err error) {
-	line = text
-	record, err := parser.ParseBytes(line)
-	if err != nil {
-		line = text[max(0, bytes.LastIndex(text, []byte(`{"time":`))):]
-		record, err = parser.ParseBytes(line)
-	}
-	if err != nil {
-		// The parser's message would quote the line, and its playback token.
-		return nil, 0, 0, errors.New("the line is not JSON")
-	}
-	seconds := record.GetFloat64("time")
-	if sent := record.Get("bytes"); sent != nil && seconds > 0 {
-		byteCount, err = sent.Int64()
-		if err == nil && byteCount >= 0 {
-			return line, clock.Millis(1000 * seconds), byteCount, nil
-		}
-	}
-	return nil, 0, 0, errors.New("the members time and bytes must be numbers that are not negative")
+	return line, true
 }
 
 var spareParsers fastjson.ParserPool
@@ -230,8 +200,8 @@ var spareParsers fastjson.ParserPool
 func parseTime(text []byte) clock.Millis {
 	parser := spareParsers.Get()
 	defer spareParsers.Put(parser)
-	_, at, _, _ := parseLine(parser, text)
-	return at
+	line, _ := logship.ParseLine(parser, text)
+	return line.At
 }
 
 // computeLoadKbps returns the mean over loadPeriod.

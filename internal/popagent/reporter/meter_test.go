@@ -2,14 +2,18 @@ package reporter
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/protocol/logship"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -20,6 +24,7 @@ type meterFixture struct {
 	*meter
 	logPath string
 	writer  *os.File
+	shipped strings.Builder
 }
 
 func newMeterFixture(t testing.TB) *meterFixture {
@@ -49,9 +54,25 @@ func (f *meterFixture) write(text string) {
 	require.NoError(f, err)
 }
 
-func (f *meterFixture) readShipped() (shipped string) {
-	require.NoError(f, f.read(testTime, func(lines []byte) { shipped += string(lines) }))
-	return shipped
+// RoundTrip is an edge that takes every line.
+func (f *meterFixture) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path != logship.LookupPath {
+		_, _ = io.Copy(&f.shipped, request.Body)
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+}
+
+// readShipped returns what the reporter of a declared PoP ships, which is the most.
+func (f *meterFixture) readShipped() string {
+	f.shipped.Reset()
+	synctest.Test(f.TB.(*testing.T), func(t *testing.T) {
+		edges := []*logship.Edge{logship.NewEdge(&http.Client{Transport: f}, "http://edge.example")}
+		router := logship.NewRouter(t.Context(), logship.Options{IsDeclared: true, ListEdges: func() []*logship.Edge { return edges }, Logger: f.logger})
+		require.NoError(t, f.read(testTime, router.AddLine))
+		router.Flush(testTime)
+		synctest.Wait()
+	})
+	return f.shipped.String()
 }
 
 func formatLine(at clock.Millis, byteCount int64) string {
@@ -136,7 +157,7 @@ func BenchmarkReadLog(b *testing.B) {
 	f.write(strings.Repeat(line, lineCount))
 	for b.Loop() {
 		f.log.files[0].Offset = 0
-		require.NoError(b, f.read(testTime, func([]byte) {}))
+		require.NoError(b, f.read(testTime, func(clock.Millis, *logship.Line) {}))
 	}
 	b.ReportMetric(lineCount*float64(b.N)/b.Elapsed().Seconds(), "lines/s")
 }

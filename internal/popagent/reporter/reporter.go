@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kiwara.example/steer/internal/protocol/logship"
 	"kiwara.example/steer/internal/protocol/popreport"
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -56,8 +57,7 @@ type reporter struct {
 	Options
 	meter        *meter
 	agents       []*popreport.Client
-	shippers     []*shipper
-	poolShippers discovery.Edges[shipper]
+	router       *logship.Router
 	isNginxUp    atomic.Bool
 	lastAdvertAt clock.Millis
 	// saving delivers the reading that is being saved, and is nil if none is.
@@ -89,14 +89,18 @@ func Run(ctx context.Context, options Options) error {
 		r.agents = append(r.agents, agent)
 		running.Go(func() { agent.Run(ctx) })
 	}
+	var namedEdges []*logship.Edge
 	for _, url := range options.EdgeURLs {
-		next := newShipper(options.Client, url, options.Logger)
-		r.shippers = append(r.shippers, next)
-		running.Go(func() { next.run(ctx) })
+		namedEdges = append(namedEdges, logship.NewEdge(options.Client, url))
 	}
+	var poolEdges discovery.Edges[logship.Edge]
 	running.Go(func() {
-		create := func(url string) *shipper { return newShipper(options.Pools.Client, url, options.Logger) }
-		r.poolShippers.Watch(ctx, options.Pools, options.Logger, create, func(ctx context.Context, next *shipper) { next.run(ctx) })
+		create := func(url string) *logship.Edge { return logship.NewEdge(options.Pools.Client, url) }
+		poolEdges.Watch(ctx, options.Pools, options.Logger, create, func(ctx context.Context, _ *logship.Edge) { <-ctx.Done() })
+	})
+	r.router = logship.NewRouter(ctx, logship.Options{
+		Pop: options.Pop, IsDeclared: options.CapacityKbps == 0, Logger: options.Logger,
+		ListEdges: func() []*logship.Edge { return append(poolEdges.List(), namedEdges...) },
 	})
 	if options.CapacityKbps > 0 {
 		r.isNginxUp.Store(true)
@@ -130,11 +134,9 @@ func (r *reporter) runTimers(ctx context.Context) error {
 }
 
 func (r *reporter) readLog(now clock.Millis) error {
-	return r.meter.read(now, func(lines []byte) {
-		for _, next := range append(r.poolShippers.List(), r.shippers...) {
-			next.enqueue(lines)
-		}
-	})
+	err := r.meter.read(now, r.router.AddLine)
+	r.router.Flush(now)
+	return err
 }
 
 func (r *reporter) sendReport(now clock.Millis) error {

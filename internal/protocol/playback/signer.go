@@ -81,17 +81,10 @@ func (s *Signer) AppendSigned(text []byte, state *State) []byte {
 // Verify returns the state that text holds, if its signature is valid. The caller checks State.ExpiresAt. It ignores what follows a
 // dot, which is where a playback token has the signatures for the providers.
 func (s *Signer) Verify(text []byte) (state State, valid bool) {
-	text, _, _ = bytes.Cut(text, []byte("."))
-	// A CDN tells sessions apart by the text, so each state has only one valid spelling.
-	if len(text) != textLength && len(text) != version1TextLength || slices.ContainsFunc(text[:2*sessionSize], isUpperCase) {
-		return State{}, false
-	}
 	work := s.macStates.Get().(*macState)
 	defer s.macStates.Put(work)
-	_, hexErr := hex.Decode(work.data[:sessionSize], text[:2*sessionSize])
-	length, base64Err := encoding.Decode(work.data[sessionSize:], text[2*sessionSize:])
-	size := sessionSize + length - keyIDSize - macSize
-	if hexErr != nil || base64Err != nil || length != encoding.DecodedLen(len(text)-2*sessionSize) {
+	size, isWellFormed := decodeText(&work.data, text)
+	if !isWellFormed {
 		return State{}, false
 	}
 	keys := s.getKeys(s.keyPurpose)
@@ -102,6 +95,28 @@ func (s *Signer) Verify(text []byte) (state State, valid bool) {
 		return State{}, false
 	}
 	return decodeState(work.data[:size]), true
+}
+
+// DecodeUnverified is Verify without the check of the signature. Anyone can forge its result, which may therefore only route a request.
+func DecodeUnverified(text []byte) (state State, isWellFormed bool) {
+	var data [binarySize]byte
+	size, isWellFormed := decodeText(&data, text)
+	if !isWellFormed {
+		return State{}, false
+	}
+	return decodeState(data[:size]), true
+}
+
+// decodeText writes the binary form of text to data, and returns the size of the state with which that starts.
+func decodeText(data *[binarySize]byte, text []byte) (size int, isWellFormed bool) {
+	text, _, _ = bytes.Cut(text, []byte("."))
+	// A CDN tells sessions apart by the text, so each state has only one valid spelling.
+	if len(text) != textLength && len(text) != version1TextLength || slices.ContainsFunc(text[:2*sessionSize], isUpperCase) {
+		return 0, false
+	}
+	_, hexErr := hex.Decode(data[:sessionSize], text[:2*sessionSize])
+	length, base64Err := encoding.Decode(data[sessionSize:], text[2*sessionSize:])
+	return sessionSize + length - keyIDSize - macSize, hexErr == nil && base64Err == nil && length == encoding.DecodedLen(len(text)-2*sessionSize)
 }
 
 func isUpperCase(character byte) bool { return character >= 'A' && character <= 'Z' }

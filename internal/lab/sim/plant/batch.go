@@ -42,6 +42,8 @@ func (o *outcome) resolve(now clock.Millis) (hasEnded, isAnswered bool) {
 type Batch struct {
 	Edge topology.NodeID
 	relay.Messages
+	// RecordBytes is parallel to Records, and has the bytes of each line's segment, with its audio.
+	RecordBytes []int32
 	outcome
 
 	partition *partition
@@ -84,8 +86,8 @@ func (p *partition) openBatch(edgeIndex uint16) *Batch {
 	b := spareBatches.Get().(*Batch)
 	*b = Batch{
 		Edge: p.world.Topology.Regions[p.region.ID].Edges[edgeIndex], partition: p, edgeIndex: edgeIndex, outcome: outcome{sentAt: p.now},
-		Messages:      relay.Messages{Reports: b.Reports[:0], Directives: b.Directives[:0], Joins: b.Joins[:0], Polls: b.Polls[:0], Records: b.Records[:0]},
-		reportSenders: b.reportSenders[:0], joinSenders: b.joinSenders[:0], pollSenders: b.pollSenders[:0],
+		Messages:    relay.Messages{Reports: b.Reports[:0], Directives: b.Directives[:0], Joins: b.Joins[:0], Polls: b.Polls[:0], Records: b.Records[:0]},
+		RecordBytes: b.RecordBytes[:0], reportSenders: b.reportSenders[:0], joinSenders: b.joinSenders[:0], pollSenders: b.pollSenders[:0],
 	}
 	p.outgoing[edgeIndex] = b
 	p.pendingBatches = append(p.pendingBatches, b)

@@ -18,13 +18,15 @@ var logDelays = map[scenario.Integration]time.Duration{
 type logLine struct {
 	session     uint64
 	viewer      int32
+	byteCount   int32
 	measurement polling.Measurement
 }
 
 // isLogged reports whether an edge gets a line for the request of the viewer at index that ends now on path. A module
 // reports its requests itself, and a PoP that serves nothing logs nothing.
 func (p *partition) isLogged(index int32, path uint16) bool {
-	return p.viewers[index].kind != player.Module && p.region.Paths[path].logDelaySteps > 0 && p.pathShares[path] > 0 && !p.isOffline(index)
+	isNeeded := p.viewers[index].kind != player.Module || p.world.LogsModules
+	return isNeeded && p.region.Paths[path].logDelaySteps > 0 && p.pathShares[path] > 0 && !p.isOffline(index)
 }
 
 // logDownload logs a request that has completed, or that the player has aborted after receivedBytes.
@@ -44,18 +46,18 @@ func (p *partition) logDownload(d *download, receivedBytes int32) {
 		m.SegmentBytes = uint32(receivedBytes - p.audioBytes)
 		m.SegmentDownloadMs = uint32(computeTransferMs(m.SegmentBytes, m.ThroughputKbps))
 	}
-	p.writeLogLine(d.viewer, d.path, m)
+	p.writeLogLine(d.viewer, d.path, receivedBytes, m)
 }
 
 // logError logs a request that has failed at once.
 func (p *partition) logError(index int32) {
 	if path := p.viewers[index].path; p.isLogged(index, path) {
-		p.writeLogLine(index, path, polling.Measurement{ErrorCount: 1})
+		p.writeLogLine(index, path, 0, polling.Measurement{ErrorCount: 1})
 	}
 }
 
 // writeLogLine applies telemetry_loss events, as to reports.
-func (p *partition) writeLogLine(index int32, path uint16, m polling.Measurement) {
+func (p *partition) writeLogLine(index int32, path uint16, byteCount int32, m polling.Measurement) {
 	keepProbability, delay, _ := p.telemetry.computeLoss(p.viewers[index].cohort)
 	if keepProbability < 1 && p.reportRandom.Float64() >= keepProbability {
 		return
@@ -63,7 +65,7 @@ func (p *partition) writeLogLine(index int32, path uint16, m polling.Measurement
 	m.At = p.getUnixTime()
 	m.Path = p.region.Paths[path].Pop
 	delaySteps := min(p.region.Paths[path].logDelaySteps+int32(delay/StepMs), maxMessageDelaySteps)
-	p.gates.logLines.schedule(p.step+delaySteps, logLine{p.sessions[index].id, index, m})
+	p.gates.logLines.schedule(p.step+delaySteps, logLine{p.sessions[index].id, index, byteCount, m})
 }
 
 // deliverLogLines sends each line that is due to the edge of its session, unless that has ended.
@@ -78,6 +80,7 @@ func (p *partition) deliverLogLines() {
 			}
 			batch := p.findBatch(edge)
 			batch.Records = append(batch.Records, polling.Record{State: p.clients[line.viewer].state, Measurement: line.measurement, Source: polling.FromLog})
+			batch.RecordBytes = append(batch.RecordBytes, line.byteCount)
 		}
 	}
 }

@@ -75,6 +75,8 @@ type World struct {
 	IsExcluded func(index int) bool
 	// SessionPrefix, unless 0, is the first 16 bits of each session's identifier.
 	SessionPrefix uint16
+	// LogsModules gives modules log lines too, for a runner that selects among them as a PoP does.
+	LogsModules bool
 	// IsEdgeDown, unless nil, names the edges to which the load balancer sends no new connection.
 	IsEdgeDown func(topology.NodeID) bool
 

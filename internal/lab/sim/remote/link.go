@@ -40,6 +40,7 @@ func (p *playerProcess) openEdgeLink(ctx context.Context, world *plant.World) (_
 	if !p.HasConnections() {
 		return newEdgeClient(p.Options, world.Topology)
 	}
+	world.LogsModules = true
 	l := &directLink{}
 	l.client, err = direct.New(ctx, direct.Options{
 		Topology: world.Topology, SecretsDirectory: p.SecretsDirectory, AlwaysTLS: p.AlwaysTLS, SessionPrefix: world.SessionPrefix,
