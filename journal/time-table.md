@@ -124,3 +124,8 @@ simulated delay of a directive. But on one machine, with the player processes st
 | 342401e9 | 2.51, 2.50, 2.51 | 1,775 | 19, 19, 19, with up to 5 ms in the new generator | 58, 61, 73 |
 
 At f541d14, over a veth pair and with the kernel's reception, the same audience took 3.5 to 3.8 cores: 3.5 with only modules, 3.8 with only standard players, and 2.1 with only passive ones. A WebSocket report cost an edge 18 to 23 µs, and a poll 30 to 33 µs.
+
+## The third attempt: the question
+
+Do 4 million direct viewers pass under a generator that is as hard as real clients, with the ledger's leader in the lost site? The second attempt left two things unexplained, which one machine does not show:
+why an edge costs twice as much on many machines, and which edges reset connections after the cut. A small cluster with 200,000 viewers gives a profile for the first. Rehearsals at 400,000 check the build, and the full size has the edges' metrics.
