@@ -3,7 +3,8 @@
 
     tools/time-table.py RUN LOGS --start UNIX_TIME --pop alpha-r01-1 --incident 120 --cut 150 --lost HOST...
 
-RUN is the run directory. LOGS is logs/ of `steer cluster merge`, with machine-HOST.jsonl of tools/sample-machine.py for each host.
+RUN is the run directory. LOGS is logs/ of `steer cluster merge`, with machine-HOST.jsonl of tools/sample-machine.py for each host,
+and metrics-HOST.jsonl of tools/sample-metrics.py for any.
 """
 import argparse
 import json
@@ -16,8 +17,6 @@ from pathlib import Path
 CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 HISTOGRAMS = ["replies", "pushes", "shared_requests", "outages"]
 TICKS_PER_SECOND = 100
-# The viewers of time 0 begin to connect at this scenario time.
-CONNECT_SECOND = -22
 STEADY_SECOND_COUNT = 60
 # A player notices the loss of its edge within this time.
 DETECTION_SECOND_COUNT = 12
@@ -41,13 +40,23 @@ class Machine:
         self.samples = {round(sample["time"] - options.start): sample for sample in samples}
         self.node_logs = [read_records(options.logs / f"{name}.log") for name in plan.get("nodes", [])]
         jobs = {name.rpartition("-")[0] for name in plan.get("nodes", [])} | {worker["job"] for worker in plan.get("workers", [])}
-        self.group = "+".join(sorted(jobs)) + (" (cut off)" if self.host in options.lost else "")
+        self.is_lost = self.host in options.lost
+        self.group = "+".join(sorted(jobs)) + (" (cut off)" if self.is_lost else "")
         # records maps a scenario second to the line of each player process.
         self.records = defaultdict(list)
+        self.connect_second = 0
         for worker in plan.get("workers", []):
             for record in read_records(options.logs / f"{worker['job']}-{worker['index'] + 1}.log"):
                 if record["msg"] == "second ended":
                     self.records[record["status"]["second"]].append(record)
+                elif record["msg"] == "connecting":
+                    self.connect_second = min(self.connect_second, record["second"])
+        # metrics maps an admin address and a scenario second to the node's series.
+        self.metrics = defaultdict(dict)
+        for path in options.logs.glob(f"metrics-{self.host}.jsonl"):
+            for record in read_records(path):
+                if "metrics" in record:
+                    self.metrics[record["address"]][round(record["time"] - options.start)] = record["metrics"]
 
     def subtract_samples(self, first, last):
         seconds = sorted(self.samples)
@@ -68,8 +77,9 @@ class Machine:
         return (max(datetime.fromisoformat(time).timestamp() for time in times) - options.start, len(times)) if times else None
 
     def find_connect_time(self):
-        expected = 0.99 * self.subtract_samples(CONNECT_SECOND, 0)["CurrEstab"]
-        return next(second for second in range(CONNECT_SECOND, 1) if self.subtract_samples(CONNECT_SECOND, second)["CurrEstab"] >= expected), round(expected)
+        first = self.connect_second
+        expected = 0.99 * self.subtract_samples(first, 0)["CurrEstab"]
+        return next(second for second in range(first, 1) if self.subtract_samples(first, second)["CurrEstab"] >= expected), round(expected)
 
     def find_move_time(self, options):
         """Returns when the PoP has lost 90% of the viewers of this machine that it loses before the cut, and their number."""
@@ -117,6 +127,21 @@ def print_table(rows):
         print("| " + " | ".join(map(str, row.values())) + " |")
 
 
+def print_counters(machines: list[Machine], first: int, last: int) -> None:
+    """Prints the counters that rose at the reachable nodes, between the samples that enclose the interval."""
+    totals, peaks = Counter(), Counter()
+    for samples in (samples for machine in machines if not machine.is_lost for samples in machine.metrics.values()):
+        start = max((second for second in samples if second <= first), default=min(samples))
+        end = min((second for second in samples if second >= last), default=max(samples))
+        for series, value in samples[end].items():
+            if series.startswith("steer_") and "_total" in series and end > start:
+                rate = (value - samples[start].get(series, 0)) / (end - start)
+                totals[series] += rate
+                peaks[series] = max(peaks[series], rate)
+    if +totals:
+        print_table([{"counter": series, "all nodes, per s": round(totals[series], 1), "highest node": round(peaks[series], 1)} for series in sorted(+totals)])
+
+
 def print_interval(machines, first, last):
     groups = defaultdict(list)
     for machine in machines:
@@ -129,6 +154,7 @@ def print_interval(machines, first, last):
             counts.update(machine.sum_histogram(name, first, last))
         rows.append({"ms": name, "count": counts.total()} | {label: find_quantile(counts, share) for label, share in (("p50", 0.5), ("p90", 0.9), ("p99", 0.99), ("max", 1))})
     print_table(rows)
+    print_counters(machines, first, last)
 
 
 def print_phase(title, machines, first, end, results):
@@ -162,7 +188,7 @@ def main():
     end = max(max(machine.records) for machine in players) + 1
     launch = min(min(machine.samples) for machine in machines)
     print_phase("Start", machines, launch, end, {machine: machine.find_start_time(options) for machine in machines})
-    print_phase("Connect", machines, CONNECT_SECOND, end, {machine: machine.find_connect_time() for machine in players})
+    print_phase("Connect", machines, min(machine.connect_second for machine in players), end, {machine: machine.find_connect_time() for machine in players})
     print("\n## Steady state")
     print_interval(machines, options.incident - STEADY_SECOND_COUNT, options.incident)
     print_phase("Move the herd", machines, options.incident, end, {machine: machine.find_move_time(options) for machine in players})

@@ -5,7 +5,8 @@
 //
 // # Players
 //
-// Scenario time 0 comes 30 s after the start (17 s without conditions).
+// Scenario time 0 comes 30 s after the start (17 s without conditions). The viewers of time 0 connect from 8 s after the start,
+// for up to a minute, so start a large run 70 s early.
 //
 // In a scenario with conditions, each module player has its own WebSocket and each standard player its own HTTPS
 // connection. Joiners use the session API. Passive players appear through their gate's renewals and their PoP's log.
@@ -35,5 +36,6 @@
 //
 //	mkdir -p results/logs    # on each machine, before step 2
 //	tools/sample-machine.py $((START + 305)) > results/logs/machine-east-1.jsonl &
+//	tools/sample-metrics.py $((START + 295)) run/secrets east-1:7011 > results/logs/metrics-east-1.jsonl &
 //	tools/time-table.py run merged/logs --start $START --pop alpha-r01-1 --incident 120 --cut 150 --lost south-1
 package loadtest

@@ -219,6 +219,14 @@ func (a *Audience) Finish() {
 	}
 }
 
+// CountRefusedJoins returns the number of joiners after the warm-up that have been refused so far.
+func (a *Audience) CountRefusedJoins() (refusedCount int64) {
+	for _, p := range a.partitions {
+		refusedCount += p.statistics.joins.RefusedCount
+	}
+	return refusedCount
+}
+
 // SumUsage returns what the players have done on pop since CollectReports.
 func (a *Audience) SumUsage(pop topology.PopID) Usage {
 	var sum Usage

@@ -11,10 +11,12 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// The viewers of time 0 connect between these scenario times.
+// The viewers of time 0 connect from connectDelay after the process has started, when the edges listen, until the scenario time
+// connectUntil. They begin no earlier than earliestConnectTime.
 const (
-	connectFrom  = -22 * clock.Second
-	connectUntil = -2 * clock.Second
+	connectDelay        = 8 * clock.Second
+	earliestConnectTime = -62 * clock.Second
+	connectUntil        = -2 * clock.Second
 )
 
 // edgeLink carries the players' messages to the edges.
@@ -33,10 +35,11 @@ type directLink struct {
 }
 
 func (p *playerProcess) openEdgeLink(ctx context.Context, world *plant.World) (_ edgeLink, err error) {
-	p.waitUntil(ctx, connectFrom, nil)
 	if p.Scenario.Player.LoadBalancer {
 		world.IsEdgeDown = startHealthChecks(ctx, world.Topology, p.audience)
 	}
+	p.waitUntil(ctx, min(connectUntil, max(earliestConnectTime, p.readClock()+connectDelay)), nil)
+	p.Logger.Info("connecting", "second", p.readClock()/clock.Second)
 	if !p.HasConnections() {
 		return newEdgeClient(p.Options, world.Topology)
 	}

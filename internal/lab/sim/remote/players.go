@@ -116,7 +116,7 @@ func (p *playerProcess) reportSecond(second int, stepLag clock.Millis) {
 			viewersByPop[p.Deployment.Pops[pop].Name] = p.audience.SumUsage(pop).ViewerCount
 		}
 	}
-	p.Logger.Info("second ended", "status", status, "connections", progress, "viewers", viewersByPop)
+	p.Logger.Info("second ended", "status", status, "connections", progress, "viewers", viewersByPop, "refused_joins", p.audience.CountRefusedJoins())
 }
 
 func (p *playerProcess) runStep(ctx context.Context, stepTime clock.Millis) {
