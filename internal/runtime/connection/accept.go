@@ -86,6 +86,15 @@ func (s *Server) startHandshakes() {
 	}
 }
 
+// computeHandshakeTime returns the time for which a loop must sleep after a batch of batchTime, so that waiting handshakes get a quarter
+// of its processor. They start one after another, and each would otherwise wait for two or three of the loop's time slices.
+func (s *Server) computeHandshakeTime(batchTime time.Duration) time.Duration {
+	if s.backlog.isEmpty() {
+		return 0
+	}
+	return batchTime / 3
+}
+
 // establishConnection is called with a handshake slot, which it releases.
 func (s *Server) establishConnection(waiting waitingClient) {
 	c := &Conn{socket: socket{descriptor: waiting.descriptor, address: waiting.address, server: s}, openedAt: waiting.acceptedAt}

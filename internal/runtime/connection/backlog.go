@@ -66,19 +66,20 @@ func (b *backlog) getLoad() float64 {
 
 // waitForClient returns false if there is no client and ctx is done.
 func (b *backlog) waitForClient(ctx context.Context) bool {
-	for {
-		b.mutex.Lock()
-		clientCount := len(b.clients)
-		b.mutex.Unlock()
-		if clientCount > 0 {
-			return true
-		}
+	for b.isEmpty() {
 		select {
 		case <-b.pushed:
 		case <-ctx.Done():
 			return false
 		}
 	}
+	return true
+}
+
+func (b *backlog) isEmpty() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.clients) == 0
 }
 
 func (b *backlog) popNewest() (newest waitingClient, exists bool) {

@@ -135,10 +135,10 @@ func (l *Loop) runTick() {
 	isFull := l.serveBatch()
 	elapsed := time.Since(startedAt)
 	var idleTime time.Duration
-	if !isFull && elapsed < tickInterval {
-		idleTime = tickInterval - elapsed
-		time.Sleep(idleTime)
+	if !isFull {
+		idleTime = max(0, tickInterval-elapsed)
 	}
+	time.Sleep(max(idleTime, l.server.computeHandshakeTime(elapsed)))
 	// A sleep that ends late has waited for a processor.
 	l.busyTime.Add(int64(time.Since(startedAt) - idleTime))
 }

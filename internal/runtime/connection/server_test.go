@@ -62,7 +62,7 @@ func (echoHandler) TakeMessage(c *Conn, message []byte) { c.SendText(message) }
 func (echoHandler) Flush()                              {}
 func (echoHandler) Release(*Conn)                       {}
 
-func startServer(t *testing.T, configuration *tls.Config, timeout time.Duration, edits ...func(*Server)) (*Server, string) {
+func startServer(t testing.TB, configuration *tls.Config, timeout time.Duration, edits ...func(*Server)) (*Server, string) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	mux := http.NewServeMux()
@@ -88,12 +88,12 @@ func startServer(t *testing.T, configuration *tls.Config, timeout time.Duration,
 }
 
 type client struct {
-	t *testing.T
+	t testing.TB
 	net.Conn
 	reader *bufio.Reader
 }
 
-func connect(t *testing.T, address string) *client {
+func connect(t testing.TB, address string) *client {
 	connection, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
