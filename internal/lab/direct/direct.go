@@ -51,6 +51,8 @@ type Options struct {
 	SecretsDirectory string
 	// AlwaysTLS means that the edges also serve TLS on a loopback address.
 	AlwaysTLS bool
+	// HasBalancer makes a player's connection end as the balancer of docs/connections.md ends that of a silent edge.
+	HasBalancer bool
 	// SessionPrefix is that of the plant.World.
 	SessionPrefix uint16
 	// StartingCeilingKbps ends the manifest of a viewer of time 0 on a PoP without a gate.
@@ -121,6 +123,9 @@ func (c *Client) findEdge(name topology.NodeID) *edgeTarget {
 		target.baseURL = "https://" + address
 		hostName, _, _ := net.SplitHostPort(address)
 		target.dialer = client.NewCheapDialer(c.roots, hostName, &c.handshakeSlot)
+	}
+	if c.HasBalancer {
+		target.dialer.AckTimeout = balancerAckTimeout
 	}
 	c.edges[name] = target
 	return target

@@ -47,8 +47,8 @@ func (p *playerProcess) openEdgeLink(ctx context.Context, world *plant.World) (_
 	l := &directLink{}
 	l.client, err = direct.New(ctx, direct.Options{
 		Topology: world.Topology, SecretsDirectory: p.SecretsDirectory, AlwaysTLS: p.AlwaysTLS, SessionPrefix: world.SessionPrefix,
-		StartingCeilingKbps: p.Scenario.ComputeStartingCeiling(),
-		Enqueue:             l.enqueue, OnGatePush: func(push edge.GatePush) { l.addPushes(relay.Pushes{ToGates: []edge.GatePush{push}}) },
+		StartingCeilingKbps: p.Scenario.ComputeStartingCeiling(), HasBalancer: p.Scenario.Player.LoadBalancer,
+		Enqueue: l.enqueue, OnGatePush: func(push edge.GatePush) { l.addPushes(relay.Pushes{ToGates: []edge.GatePush{push}}) },
 	})
 	if err != nil {
 		return nil, err
