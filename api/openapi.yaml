@@ -301,21 +301,26 @@ paths:
     get:
       operationId: streamGrants
       tags: [edge]
-      summary: The cuts, raises and renewals of all sessions on one PoP with a self-run gate.
+      summary: The cuts, raises and renewals of the sessions on one PoP with a self-run gate.
       security: [{provider: []}, {pop: []}]
       parameters:
         - $ref: "#/components/parameters/Pop"
-        - name: session_prefix
-          in: query
-          description: Send only the grants of sessions that start with these digits, for a gate that serves a part of the PoP's sessions.
-          schema: {type: string, pattern: "^[0-9a-f]{0,16}$"}
+        - name: Upgrade
+          in: header
+          description: Subscribe to single sessions, as steer gate does. It needs HTTP/1.1.
+          schema: {type: string, enum: [steer-grants]}
       responses:
+        "101":
+          description: >-
+            The lines of a 200, for the subscribed sessions only. A command is a line of one character and a session's 16 hexadecimal digits.
+            The edge sends ? for each of its sessions at the start, and to all gates before the first grants of a session, on the same line.
+            The gate sends + to subscribe, - to unsubscribe, and * to subscribe and get a ? if the edge has the session.
         "400":
-          description: The PoP is unknown or belongs to another provider, or session_prefix is malformed.
+          description: The PoP is unknown or belongs to another provider.
           content: {text/plain: {}}
         "401": {$ref: "#/components/responses/InvalidCredential"}
         "200":
-          description: An endless response. Its first line is the edge's Unix time in ms. Each later line is a signed grant, or empty as a heartbeat.
+          description: An endless response with all grants of the PoP. Its first line is the edge's Unix time in ms. Each later line is a signed grant, or empty as a heartbeat.
           content: {text/plain: {}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/gate/admission:

@@ -18,6 +18,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 
 	"kiwara.example/steer/internal/edge/httpapi"
+	"kiwara.example/steer/internal/gate/pushstream"
 	"kiwara.example/steer/internal/lab/launcher/launchertest"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/playlists"
@@ -36,7 +37,9 @@ type call struct {
 	pathValues                        map[string]string
 	method, target, contentType, body string
 	credential                        pki.Credential
-	mayDecline, isUpgrade             bool
+	mayDecline                        bool
+	// upgrade is the value of that header, or empty.
+	upgrade string
 }
 
 func (c *contract) findRoute(request call) *routers.Route {
@@ -61,9 +64,9 @@ func (c *contract) buildRequest(request call, route *routers.Route) *http.Reques
 		require.NoError(c.t, err)
 		built.Header.Set("Authorization", "Bearer "+token)
 	}
-	if request.isUpgrade {
+	if request.upgrade != "" {
 		built.Header.Set("Connection", "Upgrade")
-		built.Header.Set("Upgrade", "websocket")
+		built.Header.Set("Upgrade", request.upgrade)
 		built.Header.Set("Sec-WebSocket-Version", "13")
 		built.Header.Set("Sec-WebSocket-Key", "AAAAAAAAAAAAAAAAAAAAAA==")
 	}
@@ -234,7 +237,7 @@ func (c *contract) checkPlayerEndpoints(token string) (declinable []call) {
 	c.expectStatus(http.StatusRequestURITooLong, replaceInTarget(poll, token, strings.Repeat("x", 9000)))
 	socket := call{method: http.MethodGet, target: "/v1/socket?token=" + token}
 	c.expectStatus(http.StatusBadRequest, socket)
-	socket.isUpgrade = true
+	socket.upgrade = "websocket"
 	c.expectSuccess(http.StatusSwitchingProtocols, socket)
 	c.expectStatus(http.StatusForbidden, replaceInTarget(socket, token, "x"))
 	c.expectStatus(http.StatusRequestURITooLong, replaceInTarget(socket, token, strings.Repeat("x", 9000)))
@@ -255,6 +258,8 @@ func (c *contract) checkCDNEndpoints(token string) {
 	pushes := call{method: http.MethodGet, target: "/v1/gate/pushes?pop=" + popName, credential: pki.Pop}
 	c.expectSuccess(http.StatusOK, pushes)
 	c.checkProviderScope(pushes, http.StatusOK, http.StatusBadRequest)
+	pushes.upgrade = pushstream.Protocol
+	c.expectSuccess(http.StatusSwitchingProtocols, pushes)
 	admission := call{method: http.MethodGet, target: "/v1/gate/admission?pop=" + popName + "&token=" + token, credential: pki.Pop}
 	c.expectSuccess(http.StatusNoContent, admission)
 	c.checkProviderScope(admission, http.StatusNoContent, http.StatusBadRequest)

@@ -85,17 +85,7 @@ func (e *exchange) requestGrant(ctx context.Context, query url.Values) (grant Gr
 	if signedState := e.copyState().SignedState; signedState != "" {
 		query.Set("state", signedState)
 	}
-	// Any edge of the region can continue the session, but only the one that has it knows its newest grant. An edge that sends its
-	// players to a peer declines a renewal too, unless no other takes it.
-	conditions := []string{"&if_known=true", ""}
-	if query.Has("renew") {
-		conditions = []string{"&if_known=true&may_decline=true", "&may_decline=true", ""}
-	}
-	for _, condition := range conditions {
-		if text, err = e.platform.RequestGrant(ctx, query.Encode()+condition); !errors.Is(err, ErrMisdirected) {
-			break
-		}
-	}
+	text, err = FindGrant(query, func(encoded string) (string, error) { return e.platform.RequestGrant(ctx, encoded) })
 	if err == nil {
 		grant, err = VerifyGrant(text, e.gate.Pop, e.gate.Key)
 	}
@@ -104,6 +94,26 @@ func (e *exchange) requestGrant(ctx context.Context, query url.Values) (grant Gr
 		grant.Flags &^= ForbidsRaise
 	}
 	return grant, text, err
+}
+
+// IfKnown is in the query of a request that only an edge which has the session answers.
+const IfKnown = "&if_known=true"
+
+// FindGrant calls request with query and ever weaker conditions, until it returns anything but ErrMisdirected.
+//
+// Any edge of the region can continue the session, but only the one that has it knows its newest grant. An edge that sends its
+// players to a peer declines a renewal too, unless no other takes it.
+func FindGrant(query url.Values, request func(query string) (signedGrant string, err error)) (signedGrant string, err error) {
+	conditions := []string{IfKnown, ""}
+	if query.Has("renew") {
+		conditions = []string{IfKnown + "&may_decline=true", "&may_decline=true", ""}
+	}
+	for _, condition := range conditions {
+		if signedGrant, err = request(query.Encode() + condition); !errors.Is(err, ErrMisdirected) {
+			break
+		}
+	}
+	return signedGrant, err
 }
 
 // lacksPushes reports whether the player of grant follows renewals that do not reach the gate.

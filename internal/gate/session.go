@@ -117,11 +117,19 @@ func (s *Session) HasGrant() bool {
 	return s.state.SignedGrant != ""
 }
 
-// AcceptPush takes a verified grant that an edge sent unasked. signedAt is grant.SignedAtMs on the gate's clock.
-func (s *Session) AcceptPush(grant Grant, text string, signedAt time.Time) {
+// GetLastRequestTime returns the zero time for a session that has never been admitted.
+func (s *Session) GetLastRequestTime() time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.state.acceptUnasked(grant, text, signedAt)
+	return s.state.LastRequestAt
+}
+
+// AcceptPush takes a verified grant that an edge sent unasked, unless the session has a newer one. signedAt is grant.SignedAtMs on
+// the gate's clock.
+func (s *Session) AcceptPush(grant Grant, text string, signedAt time.Time) (isAccepted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state.acceptUnasked(grant, text, signedAt)
 }
 
 // acceptCarried takes a verified grant that came with the player's request, and so may be a replay.
@@ -135,15 +143,16 @@ func (s *Session) acceptCarried(grant Grant, text string) {
 }
 
 // acceptUnasked postpones the gate's own renewal while the player renews its grant itself.
-func (s *sessionState) acceptUnasked(grant Grant, text string, signedAt time.Time) {
+func (s *sessionState) acceptUnasked(grant Grant, text string, signedAt time.Time) (isAccepted bool) {
 	if !s.acceptGrant(grant, text, signedAt) {
-		return
+		return false
 	}
 	if grant.Flags&RenewedByPlayer != 0 {
 		s.RenewAt = getLater(s.RenewAt, signedAt.Add(RenewalInterval))
 	} else if s.RenewAt.IsZero() {
 		s.RenewAt = signedAt.Add(firstRenewalDelay)
 	}
+	return true
 }
 
 func (s *sessionState) acceptGrant(grant Grant, text string, signedAt time.Time) bool {

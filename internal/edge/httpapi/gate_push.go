@@ -1,18 +1,18 @@
 package httpapi
 
 import (
-	"fmt"
+	"bufio"
+	"context"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/edge"
+	"kiwara.example/steer/internal/gate/pushstream"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
@@ -21,150 +21,111 @@ import (
 const (
 	gateHeartbeatInterval = time.Second
 	gateWriteTimeout      = 2 * time.Second
-	// maxQueuedGateBatches bounds the backlog of one stream. A gate that misses a grant has the next before its ceiling ends.
-	maxQueuedGateBatches = 64
-	maxStreamsPerPop     = 256
+	// maxGateCommandCount bounds the lookups for which a stream enters the core at once.
+	maxGateCommandCount = 256
 )
 
-// gateBatch is the grants that one tick of the core queued for one PoP.
-type gateBatch struct {
-	takenAt clock.Millis
-	pushes  []edge.GatePush
-}
-
-// gateStream receives the grants of the sessions that match its prefix.
-type gateStream struct {
-	batches chan gateBatch
-	prefix  sessionPrefix
-}
-
-// sessionPrefix is the leading bits of a session's identifier. The zero value matches every session.
-type sessionPrefix struct {
-	value    uint64
-	bitCount int
-}
-
-func parseSessionPrefix(digits string) (sessionPrefix, error) {
-	value, err := strconv.ParseUint("0"+digits, 16, 64)
-	if err != nil || len(digits) > 16 {
-		return sessionPrefix{}, fmt.Errorf("session_prefix %.32q is not at most 16 hexadecimal digits", digits)
-	}
-	return sessionPrefix{value: value, bitCount: 4 * len(digits)}, nil
-}
-
-func (p sessionPrefix) selectPushes(pushes []edge.GatePush) (selected []edge.GatePush) {
-	if p.bitCount == 0 {
-		return pushes
-	}
-	for index := range pushes {
-		if pushes[index].Session>>(64-p.bitCount) == p.value {
-			selected = append(selected, pushes[index])
-		}
-	}
-	return selected
-}
-
-// gateHub is the server's state for gates.
-type gateHub struct {
-	states                  *playback.Signer
-	requestCount, pushCount prometheus.Counter
-
-	mutex   sync.Mutex
-	streams map[topology.PopID][]gateStream
-}
-
-func newGateHub(options Options) *gateHub {
-	factory := promauto.With(options.Registerer)
-	return &gateHub{
-		states:       playback.NewSigner(playback.GateState, options.Secrets.GetKeys),
-		requestCount: factory.NewCounter(prometheus.CounterOpts{Name: "steer_gate_requests_total", Help: "Requests of gates for a session's grant."}),
-		pushCount:    factory.NewCounter(prometheus.CounterOpts{Name: "steer_gate_pushes_total", Help: "Grants sent on the push streams of gates."}),
-		streams:      map[topology.PopID][]gateStream{},
-	}
-}
-
-// addStream returns nil if pop has too many streams.
-func (h *gateHub) addStream(pop topology.PopID, prefix sessionPrefix) chan gateBatch {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if len(h.streams[pop]) >= maxStreamsPerPop {
-		return nil
-	}
-	stream := make(chan gateBatch, maxQueuedGateBatches)
-	h.streams[pop] = append(h.streams[pop], gateStream{stream, prefix})
-	return stream
-}
-
-func (h *gateHub) removeStream(pop topology.PopID, stream chan gateBatch) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.streams[pop] = slices.DeleteFunc(h.streams[pop], func(other gateStream) bool { return other.batches == stream })
-}
-
-// PublishGatePushes queues the result of the core's TakeGatePushes on the streams of their PoPs. It never blocks, and
-// leaves the signing to the streams' goroutines, so it may be called inside the core.
-func (s *Server) PublishGatePushes(now clock.Millis, pushes []edge.GatePush) {
-	pushesByPop := map[topology.PopID][]edge.GatePush{}
-	for _, push := range pushes {
-		pushesByPop[push.Pop] = append(pushesByPop[push.Pop], push)
-	}
-	s.gates.mutex.Lock()
-	defer s.gates.mutex.Unlock()
-	for pop, popPushes := range pushesByPop {
-		for _, stream := range s.gates.streams[pop] {
-			selected := stream.prefix.selectPushes(popPushes)
-			if len(selected) == 0 {
-				continue
-			}
-			select {
-			case stream.batches <- gateBatch{takenAt: now, pushes: selected}:
-			default:
-			}
-		}
-	}
-}
-
-// handleGatePushes sends a line with the edge's time, and then a line for each grant. An empty line is a heartbeat.
+// handleGatePushes serves the protocol of package pushstream.
 func (s *Server) handleGatePushes(writer http.ResponseWriter, request *http.Request, scope pki.Scope) {
 	pop, found := findGatePop(writer, request, s.getCatalog().topology, scope)
 	if !found {
 		return
 	}
-	prefix, err := parseSessionPrefix(request.URL.Query().Get("session_prefix"))
-	if err != nil {
-		refuse(writer, http.StatusBadRequest, err.Error())
-		return
-	}
-	stream := s.gates.addStream(pop, prefix)
+	stream := s.gates.addStream(pop, strings.EqualFold(request.Header.Get("Upgrade"), pushstream.Protocol))
 	if stream == nil {
 		refuse(writer, http.StatusTooManyRequests, "the PoP already has "+strconv.Itoa(maxStreamsPerPop)+" push streams")
 		return
 	}
-	defer s.gates.removeStream(pop, stream)
-	writer.Header().Set("Content-Type", "text/plain")
-	writer.Header().Set("X-Accel-Buffering", "no")
-	var text []byte
-	s.options.Do(func(now clock.Millis, _ Edge) { text = append(strconv.AppendInt(text, int64(now), 10), '\n') })
+	var unsentCount int
+	defer func() { s.gates.removeStream(stream, unsentCount) }()
 	controller := http.NewResponseController(writer)
 	_ = controller.SetReadDeadline(time.Time{})
+	if !stream.takesCommands {
+		writer.Header().Set("Content-Type", "text/plain")
+		writer.Header().Set("X-Accel-Buffering", "no")
+		unsentCount = s.writeGateStream(request, pop, stream, "", func(text []byte) error {
+			_ = controller.SetWriteDeadline(time.Now().Add(gateWriteTimeout))
+			if _, err := writer.Write(text); err != nil {
+				return err
+			}
+			return controller.Flush()
+		})
+		return
+	}
+	connection, buffered, err := controller.Hijack()
+	if err != nil {
+		refuse(writer, http.StatusBadRequest, "an upgrade to "+pushstream.Protocol+" needs HTTP/1.1")
+		return
+	}
+	ctx, cancel := context.WithCancel(request.Context())
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer connection.Close()
+	reading.Go(func() {
+		defer cancel()
+		s.readGateCommands(buffered.Reader, stream)
+	})
+	const header = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + pushstream.Protocol + "\r\n\r\n"
+	unsentCount = s.writeGateStream(request.WithContext(ctx), pop, stream, header, func(text []byte) error {
+		_ = connection.SetWriteDeadline(time.Now().Add(gateWriteTimeout))
+		_, err := connection.Write(text)
+		return err
+	})
+}
+
+// writeGateStream writes header, the edge's time and the lines of stream. It returns the number of grants in a write that failed.
+func (s *Server) writeGateStream(request *http.Request, pop topology.PopID, stream *gateStream, header string, write func([]byte) error) (unsentCount int) {
+	text := []byte(header)
+	s.options.Do(func(now clock.Millis, _ Edge) { text = append(strconv.AppendInt(text, int64(now), 10), '\n') })
 	heartbeats := time.NewTicker(gateHeartbeatInterval)
 	defer heartbeats.Stop()
 	for {
-		_ = controller.SetWriteDeadline(time.Now().Add(gateWriteTimeout))
-		if _, err := writer.Write(text); err != nil || controller.Flush() != nil {
-			return
+		lines, now := s.gates.takeLines(stream)
+		if text = s.appendGateLines(text, now, pop, lines); len(text) > 0 && write(text) != nil {
+			return countGrants(lines)
 		}
+		addCount(s.gates.pushCount, countGrants(lines))
+		text = text[:0]
 		select {
 		case <-request.Context().Done():
-			return
+			return 0
 		case <-heartbeats.C:
 			if !s.isStillAuthorized(request) {
-				return
+				return 0
 			}
-			text = append(text[:0], '\n')
-		case batch := <-stream:
-			text = s.appendGateBatch(text[:0], pop, batch)
+			text = append(text, '\n')
+		case <-stream.wakeUps:
 		}
+	}
+}
+
+// readGateCommands returns at the end of reader, or at a line that is no command of a gate.
+func (s *Server) readGateCommands(reader *bufio.Reader, stream *gateStream) {
+	var line [pushstream.CommandLength + 1]byte
+	var commands []gateCommand
+	isLookup := func(c gateCommand) bool { return c.command == pushstream.Lookup }
+	for {
+		_, err := io.ReadFull(reader, line[:])
+		command, session, isValid := pushstream.ParseCommand(line[:])
+		isValid = isValid && (command == pushstream.Subscribe || command == pushstream.Lookup || command == pushstream.Unsubscribe)
+		if err != nil || !isValid || line[pushstream.CommandLength] != '\n' {
+			return
+		}
+		commands = append(commands, gateCommand{command: command, session: session})
+		if reader.Buffered() >= len(line) && len(commands) < maxGateCommandCount {
+			continue
+		}
+		if slices.ContainsFunc(commands, isLookup) {
+			s.options.Do(func(_ clock.Millis, core Edge) {
+				var state playback.State
+				for index, c := range commands {
+					state = playback.State{Session: c.session}
+					commands[index].isKnown = isLookup(c) && core.UpdateState(&state)
+				}
+			})
+		}
+		s.gates.applyCommands(stream, commands)
+		commands = commands[:0]
 	}
 }
 
@@ -183,13 +144,25 @@ func (discardedResponse) Write(data []byte) (int, error) { return len(data), nil
 
 func (discardedResponse) WriteHeader(int) {}
 
-func (s *Server) appendGateBatch(text []byte, pop topology.PopID, batch gateBatch) []byte {
+func (s *Server) appendGateLines(text []byte, now clock.Millis, pop topology.PopID, lines []gateLine) []byte {
+	if len(lines) == 0 {
+		return text
+	}
 	current := s.getCatalog().settings
 	keys := s.listGateKeys(current.Topology, pop)
-	for _, push := range batch.pushes {
-		grant := buildGateGrant(current, batch.takenAt, push)
-		text = append(grant.AppendSigned(text, keys), '\n')
+	for _, line := range lines {
+		if line.isQuery {
+			text = pushstream.AppendCommand(text, pushstream.Query, line.session)
+		}
+		if shared := line.grant; shared != nil {
+			shared.signing.Do(func() {
+				grant := buildGateGrant(current, now, shared.push)
+				shared.text = grant.AppendSigned(make([]byte, 0, 160), keys)
+				s.gates.signedCount.Inc()
+			})
+			text = append(text, shared.text...)
+		}
+		text = append(text, '\n')
 	}
-	addCount(s.gates.pushCount, len(batch.pushes))
 	return text
 }

@@ -159,7 +159,7 @@ func TestPushStreamCarriesOnlyItsPopsGrants(t *testing.T) {
 	f := newFixture(t)
 	server := httptest.NewServer(f.mux)
 	defer server.Close()
-	request, err := http.NewRequest(http.MethodGet, server.URL+gate.PushPath+"?pop=cdn-b&session_prefix=000", nil)
+	request, err := http.NewRequest(http.MethodGet, server.URL+gate.PushPath+"?pop=cdn-b", nil)
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+string(pki.Pop))
 	response, err := server.Client().Do(request)
@@ -169,8 +169,8 @@ func TestPushStreamCarriesOnlyItsPopsGrants(t *testing.T) {
 	lines.Split(bufio.ScanWords)
 	lines.Scan()
 	expectEqual(t, "first line", lines.Text(), strconv.FormatInt(int64(startTime), 10))
-	f.server.PublishGatePushes(startTime, []edge.GatePush{
-		{Session: 1, Pop: popA}, {Session: 1 << 52, Pop: popB},
+	f.server.PublishGatePushes(startTime, 1, []edge.GatePush{
+		{Session: 1, Pop: popA},
 		{Session: 2, Pop: popB, Grant: player.Grant{Kbps: 600, CeilingUntil: startTime + hold}},
 	})
 	lines.Scan()

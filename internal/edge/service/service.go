@@ -123,5 +123,5 @@ func (s *service) deliverPushes(now clock.Millis, core *edge.Edge) {
 	pushes := relay.Pushes{ToPlayers: core.TakePushes(), ToGates: core.TakeGatePushes()}
 	s.mailboxes.Store(now, pushes)
 	s.players.DeliverPushes(pushes.ToPlayers)
-	s.players.PublishGatePushes(now, pushes.ToGates)
+	s.players.PublishGatePushes(now, core.GetClocks().Own, pushes.ToGates)
 }

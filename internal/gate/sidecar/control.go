@@ -21,6 +21,8 @@ import (
 const (
 	controlTimeout = 1500 * time.Millisecond
 	maxReplyBytes  = 4 << 10
+	// maxSearchedEdges is the most edges that are asked for a session in turn, which is then faster than a lookup that finds none.
+	maxSearchedEdges = 2
 )
 
 var errNoAnswer = errors.New("no node granted the request")
@@ -128,6 +130,7 @@ func (p platform) RequestGrant(ctx context.Context, query string) (signedGrant s
 	rand.Shuffle(len(edges), func(i, j int) { edges[i], edges[j] = edges[j], edges[i] })
 	edges = sortAttempts(edges, p.session.edge.Load())
 	err = errNoAnswer
+	needsLookup := strings.Contains(query, gate.IfKnown)
 	for len(edges) > 0 {
 		count := 1
 		if edges[0].isFailing.Load() {
@@ -142,9 +145,29 @@ func (p platform) RequestGrant(ctx context.Context, query string) (signedGrant s
 		case http.StatusMisdirectedRequest:
 			err = gate.ErrMisdirected
 		}
+		asked := edges[0]
 		edges = sortAttempts(edges[count:], nil)
+		if needsLookup {
+			needsLookup = false
+			if candidates := p.selectCandidateEdges(ctx, edges, asked); len(candidates) < len(edges) {
+				// The others would answer 421.
+				edges, err = candidates, gate.ErrMisdirected
+			}
+		}
 	}
 	return "", err
+}
+
+// selectCandidateEdges returns those of edges that may have the session, by one lookup in place of a request to each.
+func (p platform) selectCandidateEdges(ctx context.Context, edges []*node, asked *node) []*node {
+	candidates := slices.DeleteFunc(slices.Clone(edges), p.server.subscriber.AnswersLookups)
+	if len(edges)-len(candidates) <= maxSearchedEdges {
+		return edges
+	}
+	if found, isFound := p.server.subscriber.FindEdge(ctx, p.session.id, asked); isFound {
+		return slices.Insert(candidates, 0, found)
+	}
+	return candidates
 }
 
 type edgeReply struct {

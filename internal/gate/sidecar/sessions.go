@@ -19,6 +19,7 @@ const stateVersion = 1
 
 type session struct {
 	gate.Session
+	id uint64
 	// edge is the source of the session's last grant, or nil.
 	edge atomic.Pointer[node]
 }
@@ -29,7 +30,7 @@ type sessionTable struct{ entries sync.Map }
 func (t *sessionTable) findOrCreate(name string) *session {
 	entry, found := t.entries.Load(name)
 	if !found {
-		entry, _ = t.entries.LoadOrStore(strings.Clone(name), &session{})
+		entry, _ = t.entries.LoadOrStore(strings.Clone(name), &session{id: parseSessionName(name)})
 	}
 	return entry.(*session)
 }
@@ -89,6 +90,7 @@ func (t *sessionTable) load(path string) error {
 		if err := decoder.Decode(&saved); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
+		entry.id = parseSessionName(saved.Name)
 		t.entries.Store(saved.Name, entry)
 	}
 	return nil

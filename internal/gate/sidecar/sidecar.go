@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/gate"
+	"kiwara.example/steer/internal/gate/pushstream"
 	"kiwara.example/steer/internal/runtime/discovery"
 	"kiwara.example/steer/internal/runtime/pki"
 	"kiwara.example/steer/internal/storage/durable"
@@ -58,6 +59,7 @@ type server struct {
 	client        *http.Client
 	edges, agents []*node
 	poolEdges     discovery.Edges[node]
+	subscriber    pushstream.Subscriber[*node]
 	held          heldRequests
 	arrivals      arrivalTracker
 	// unknownLookups and failingLookups are the slots for requests to the edges that answer, and to the others.
@@ -90,6 +92,7 @@ func Run(ctx context.Context, listener net.Listener, options Options) (err error
 	if err := s.sessions.save(options.StatePath); err != nil && !durable.IsDiskFull(err) {
 		return err
 	}
+	s.startSubscriber()
 
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
@@ -156,7 +159,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		UserAgent: request.UserAgent(), ConfirmsArrival: request.Header.Get(holdHeader) != "",
 	}
 	response, holdURI := s.held.decide(request, func(ctx context.Context, onHold func()) gate.Response {
-		current := s.sessions.findOrCreate(gate.FindSessionName(gateRequest.Path))
+		current := s.openSession(gateRequest.Path)
 		return s.gate.Load().Serve(ctx, platform{s.media, s, current, onHold}, &current.Session, gateRequest)
 	})
 	header := writer.Header()

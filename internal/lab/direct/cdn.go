@@ -1,12 +1,13 @@
 package direct
 
 import (
-	"bufio"
-	"context"
-	"fmt"
+	"errors"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"kiwara.example/steer/internal/config"
@@ -14,11 +15,19 @@ import (
 	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/gate"
+	"kiwara.example/steer/internal/gate/pushstream"
 	"kiwara.example/steer/internal/lab/sim/plant"
+	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
 )
+
+// selfRunGate is the server of one PoP that has this generator's sessions. It subscribes with the code of steer gate.
+type selfRunGate struct {
+	pushstream.Subscriber[*edgeTarget]
+	edges []*edgeTarget
+}
 
 // gateKeys is indexed by topology.PopID.
 type gateKeys []gate.Key
@@ -52,12 +61,11 @@ func (c *Client) sendRenewal(target *edgeTarget, address plant.ReturnAddress, po
 }
 
 func (c *Client) renewGrant(target *edgeTarget, poll *polling.Poll) error {
-	query := "?renew=true&pop=" + c.Topology.Pops[poll.Pathway].Name + "&" + c.formatTokenQuery(&poll.State)
-	_, body, err := c.callEdge(target, c.gates, target.baseURL+gate.GrantPath+query, nil, http.StatusOK)
-	if err != nil {
-		return err
+	query := url.Values{"renew": {"playing"}, "state": {string(c.gateStates.AppendSigned(nil, &poll.State))}}
+	if until := poll.State.Ceiling.IdleUntil; until != 0 && until <= clock.FromTime(time.Now()) {
+		query.Set("renew", "resuming")
 	}
-	grant, err := c.verifyGrant(string(body), poll.Pathway)
+	grant, err := c.requestGrant(target, poll.Pathway, &poll.State, query)
 	if err != nil {
 		return err
 	}
@@ -65,73 +73,98 @@ func (c *Client) renewGrant(target *edgeTarget, poll *polling.Poll) error {
 	return err
 }
 
-// openGateStreams follows the grants of this generator's sessions, for each self-run gate and edge that they may use.
-func (c *Client) openGateStreams(audience *plant.Audience) {
-	urls := map[string]topology.PopID{}
+// requestGrant asks target first. After a 421, a self-run gate asks the edge that a lookup finds, or without that condition any other.
+func (c *Client) requestGrant(target *edgeTarget, pop topology.PopID, state *playback.State, query url.Values) (gate.Grant, error) {
+	query.Set("pop", c.Topology.Pops[pop].Name)
+	query.Set("token", string(c.tokens.AppendSigned(nil, state)))
+	askEdge := func(asked *edgeTarget, encoded string) (string, error) {
+		status, body, err := c.callEdge(asked, c.gates, asked.baseURL+gate.GrantPath+"?"+encoded, nil, http.StatusOK, http.StatusMisdirectedRequest)
+		if err == nil && status != http.StatusOK {
+			err = gate.ErrMisdirected
+		}
+		return string(body), err
+	}
+	text, err := gate.FindGrant(query, func(encoded string) (string, error) {
+		text, err := askEdge(target, encoded)
+		self := c.selfRunGates[pop]
+		if self == nil || !errors.Is(err, gate.ErrMisdirected) {
+			return text, err
+		}
+		if !strings.Contains(encoded, gate.IfKnown) {
+			return askEdge(self.edges[rand.N(len(self.edges))], encoded)
+		}
+		if found, isFound := self.FindEdge(c.ctx, state.Session, target); isFound {
+			return askEdge(found, encoded)
+		}
+		return "", err
+	})
+	if err != nil {
+		return gate.Grant{}, err
+	}
+	return c.verifyGrant(text, pop)
+}
+
+// RecordGateRequest is plant.World.OnGateRequest.
+func (c *Client) RecordGateRequest(pop topology.PopID, state *playback.State) {
+	self := c.selfRunGates[pop]
+	if self == nil || !self.RecordRequest(state.Session) {
+		return
+	}
+	// The plant has its own model of such an arrival's grant, so the request only loads the edges.
+	go func(state playback.State) {
+		_, err := c.requestGrant(self.edges[rand.N(len(self.edges))], pop, &state, url.Values{})
+		c.runLocked(func() { c.recordInvalidReply(err) })
+	}(*state)
+}
+
+// openGateStreams starts a gate for each self-run PoP that the audience may use. The viewers of time 0 have played there before.
+func (c *Client) openGateStreams(audience *plant.Audience, playingAt time.Time) {
+	c.selfRunGates = make([]*selfRunGate, len(c.Topology.Pops))
 	for _, region := range audience.ListRegions() {
 		for _, pop := range c.Topology.Regions[region].Pops {
 			if c.Topology.Pops[pop].Gate != config.GateSelfRun {
 				continue
 			}
+			if c.selfRunGates[pop] == nil {
+				c.selfRunGates[pop] = c.newSelfRunGate(pop)
+			}
 			for _, name := range c.Topology.Regions[region].Edges {
-				urls[fmt.Sprintf("%s%s?pop=%s&session_prefix=%04x", c.findEdge(name).baseURL, gate.PushPath, c.Topology.Pops[pop].Name, c.SessionPrefix)] = pop
+				if self, target := c.selfRunGates[pop], c.findEdge(name); !slices.Contains(self.edges, target) {
+					self.edges = append(self.edges, target)
+				}
 			}
 		}
 	}
-	for streamURL, pop := range urls {
-		go func() {
-			for c.ctx.Err() == nil {
-				err := c.readGateStream(streamURL, pop)
-				c.runLocked(func() { c.recordInvalidReply(err) })
-				time.Sleep(rand.N(time.Second))
-			}
-		}()
-	}
-}
-
-func (c *Client) readGateStream(streamURL string, pop topology.PopID) error {
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(requestTimeout, cancel)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, streamURL, nil)
-	if err != nil {
-		return err
-	}
-	response, err := c.gates.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return newReplyError("%s has the status %d", gate.PushPath, response.StatusCode)
-	}
-	lines := bufio.NewReader(response.Body)
-	// The first line is the edge's time, and an empty one is a heartbeat.
-	_, err = lines.ReadString('\n')
-	for err == nil {
-		watchdog.Reset(requestTimeout)
-		var line string
-		line, err = lines.ReadString('\n')
-		if err == nil && line != "\n" {
-			err = c.takeGatePush(line[:len(line)-1], pop)
+	for pop, self := range c.selfRunGates {
+		if self == nil {
+			continue
+		}
+		for _, session := range audience.ListSessions(topology.PopID(pop)) {
+			self.RestoreSession(session, playingAt)
+		}
+		for _, target := range self.edges {
+			go self.Follow(c.ctx, target, c.gates, target.baseURL, c.recordStreamResult)
 		}
 	}
-	return err
 }
 
-func (c *Client) takeGatePush(text string, pop topology.PopID) error {
-	grant, err := c.verifyGrant(text, pop)
-	if err != nil {
-		return err
+func (c *Client) recordStreamResult(err error) {
+	if errors.Is(err, pushstream.ErrInvalidReply) {
+		c.runLocked(func() { c.recordInvalidReply(newReplyError("%v", err)) })
 	}
-	session, err := strconv.ParseUint(grant.Session, 16, 64)
-	if err != nil || uint16(session>>48) != c.SessionPrefix {
-		return newReplyError("a pushed grant is for session %q, expected the prefix %04x", grant.Session, c.SessionPrefix)
+}
+
+func (c *Client) newSelfRunGate(pop topology.PopID) *selfRunGate {
+	self := &selfRunGate{}
+	self.Pop = c.Topology.Pops[pop].Name
+	self.GetKey = func() gate.Key { return c.gateKeys[pop] }
+	self.OnPush = func(_ *edgeTarget, grant gate.Grant, _ string, _ time.Time) {
+		session, _ := strconv.ParseUint(grant.Session, 16, 64)
+		getEnd := func(step int) clock.Millis { return clock.Millis(grant.SignedAtMs + grant.Steps[step].UntilMs) }
+		c.OnGatePush(edge.GatePush{
+			Session: session, IssuedAt: clock.Millis(grant.IssuedAtMs), Pop: pop,
+			Grant: player.Grant{Kbps: uint32(grant.Steps[0].CeilingKbps), CeilingUntil: getEnd(0), ReducedUntil: getEnd(1), IdleUntil: getEnd(2)},
+		})
 	}
-	getEnd := func(step int) clock.Millis { return clock.Millis(grant.SignedAtMs + grant.Steps[step].UntilMs) }
-	c.OnGatePush(edge.GatePush{
-		Session: session, IssuedAt: clock.Millis(grant.IssuedAtMs), Pop: pop,
-		Grant: player.Grant{Kbps: uint32(grant.Steps[0].CeilingKbps), CeilingUntil: getEnd(0), ReducedUntil: getEnd(1), IdleUntil: getEnd(2)},
-	})
-	return nil
+	return self
 }

@@ -5,7 +5,7 @@
 //	passive player    none: its gate renews its grant
 //	joiner            the session API, on the backend's connections
 //	PoP               the log lines of every player, from a reporter or a commercial CDN's stream
-//	self-run gate     a stream of grants from each edge
+//	self-run gate     one for each PoP, with a stream of grants from each edge
 //
 // It holds the run's signing keys. It uses them to give the viewers of time 0 a playback token, and to check that each
 // reply says what its signed state says. Each message has its own outcome, so a slow connection delays no other.
@@ -53,8 +53,6 @@ type Options struct {
 	AlwaysTLS bool
 	// HasBalancer makes a player's connection end as the balancer of docs/connections.md ends that of a silent edge.
 	HasBalancer bool
-	// SessionPrefix is that of the plant.World.
-	SessionPrefix uint16
 	// StartingCeilingKbps ends the manifest of a viewer of time 0 on a PoP without a gate.
 	StartingCeilingKbps uint32
 	// Enqueue has its argument called between CollectReports and MeasureDemand. Any goroutine may call it and OnGatePush.
@@ -71,6 +69,9 @@ type Client struct {
 	tokens, reloads, gateStates *playback.Signer
 	gateKeys                    gateKeys
 	handshakeSlot               client.HandshakeSlot
+
+	// selfRunGates is indexed by topology.PopID, and does not change after Connect.
+	selfRunGates []*selfRunGate
 
 	edges     map[topology.NodeID]*edgeTarget
 	viewers   map[uint64]*viewer
@@ -142,8 +143,8 @@ func (c *Client) findViewer(session uint64, address plant.ReturnAddress) *viewer
 
 // Connect opens the gates' streams, and in the course of duration the connections of the viewers of time 0.
 func (c *Client) Connect(audience *plant.Audience, duration time.Duration) {
-	c.openGateStreams(audience)
 	c.openLogs(audience)
+	c.openGateStreams(audience, time.Now().Add(duration))
 	var actions []func()
 	for _, initial := range audience.ListInitialPlayers() {
 		v := c.findViewer(initial.State.Session, initial.ReturnAddress)

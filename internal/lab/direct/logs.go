@@ -38,6 +38,8 @@ type cdnLogs struct {
 	// router takes the lines of the other PoPs, as that of steer pop-reporter does.
 	router *logship.Router
 	parser fastjson.Parser
+	// phaseSteps shifts the times of shipping.
+	phaseSteps int
 	// lineCount is since the last flush, at which router had lost routerLostCount lines.
 	lineCount, routerLostCount int64
 }
@@ -46,7 +48,7 @@ type cdnLogs struct {
 // more viewers each.
 func (c *Client) openLogs(audience *plant.Audience) {
 	logs := &c.logs
-	logs.formatter.requestID = uint64(c.SessionPrefix) << 48
+	logs.formatter.requestID, logs.phaseSteps = rand.Uint64(), rand.N(streamSteps)
 	var names []topology.NodeID
 	for _, region := range audience.ListRegions() {
 		names = append(names, c.Topology.Regions[region].Edges...)
@@ -83,7 +85,7 @@ func (c *Client) writeLogLines(batch *plant.Batch) {
 func (c *Client) shipLogs() {
 	logs := &c.logs
 	// Real senders are not in phase with each other.
-	step := c.stepCount + int(c.SessionPrefix)
+	step := c.stepCount + logs.phaseSteps
 	if step%streamSteps == 0 && len(logs.streamed) > 0 {
 		go c.deliverStream(logs.streamed)
 		logs.streamed = make([]byte, 0, len(logs.streamed)*9/8)

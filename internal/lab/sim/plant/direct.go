@@ -3,6 +3,7 @@ package plant
 import (
 	"slices"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/playback"
@@ -103,13 +104,23 @@ func (a *Audience) ListInitialPlayers() (players []InitialPlayer) {
 	return players
 }
 
-// drawSessionID returns an identifier that starts with the world's SessionPrefix, if it has one.
-func (p *partition) drawSessionID() uint64 {
-	id := max(1, p.audienceRandom.Uint64())
-	if prefix := p.world.SessionPrefix; prefix != 0 {
-		return uint64(prefix)<<48 | id>>16
+// ListSessions returns the sessions whose path is pop.
+func (a *Audience) ListSessions(pop topology.PopID) (sessions []uint64) {
+	for _, user := range a.pathsByPop[pop] {
+		for index := range user.partition.viewers {
+			if int(user.partition.viewers[index].path) == user.path {
+				sessions = append(sessions, user.partition.sessions[index].id)
+			}
+		}
 	}
-	return id
+	return sessions
+}
+
+// reportGateRequest tells the world's OnGateRequest of the request that the viewer at index makes now.
+func (p *partition) reportGateRequest(index int32) {
+	if path := &p.region.Paths[p.viewers[index].path]; path.gate == config.GateSelfRun && p.reachesGate(index) {
+		p.world.OnGateRequest(path.Pop, &p.clients[index].state)
+	}
 }
 
 // ListRegions returns the regions of the players.

@@ -37,7 +37,7 @@ type session struct {
 func (p *partition) newSession(cohort uint16) session {
 	deviceCount := len(p.world.Scenario.Topology.DeviceClasses)
 	return session{
-		id: p.drawSessionID(), previousPath: noPath, edge: p.avoidFailedEdge(p.selectFirstEdge()),
+		id: max(1, p.audienceRandom.Uint64()), previousPath: noPath, edge: p.avoidFailedEdge(p.selectFirstEdge()),
 		cohort: topology.NewCohortID(p.region.ID, int(cohort)/deviceCount, int(cohort)%deviceCount),
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/sim/report"
 	"kiwara.example/steer/internal/lab/sim/scenario"
+	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -73,10 +74,10 @@ type World struct {
 	PartitionSize int
 	// IsExcluded, unless nil, names the partitions, by index, that the processes of another transport simulate.
 	IsExcluded func(index int) bool
-	// SessionPrefix, unless 0, is the first 16 bits of each session's identifier.
-	SessionPrefix uint16
 	// LogsModules gives modules log lines too, for a runner that selects among them as a PoP does.
 	LogsModules bool
+	// OnGateRequest, unless nil, is called for each request that reaches a self-run gate. It needs conditions.
+	OnGateRequest func(topology.PopID, *playback.State)
 	// IsEdgeDown, unless nil, names the edges to which the load balancer sends no new connection.
 	IsEdgeDown func(topology.NodeID) bool
 

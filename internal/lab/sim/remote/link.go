@@ -46,13 +46,14 @@ func (p *playerProcess) openEdgeLink(ctx context.Context, world *plant.World) (_
 	world.LogsModules = true
 	l := &directLink{}
 	l.client, err = direct.New(ctx, direct.Options{
-		Topology: world.Topology, SecretsDirectory: p.SecretsDirectory, AlwaysTLS: p.AlwaysTLS, SessionPrefix: world.SessionPrefix,
+		Topology: world.Topology, SecretsDirectory: p.SecretsDirectory, AlwaysTLS: p.AlwaysTLS,
 		StartingCeilingKbps: p.Scenario.ComputeStartingCeiling(), HasBalancer: p.Scenario.Player.LoadBalancer,
 		Enqueue: l.enqueue, OnGatePush: func(push edge.GatePush) { l.addPushes(relay.Pushes{ToGates: []edge.GatePush{push}}) },
 	})
 	if err != nil {
 		return nil, err
 	}
+	world.OnGateRequest = l.client.RecordGateRequest
 	l.client.Connect(p.audience, time.Until(p.Origin.Add(connectUntil.Duration())))
 	return l, nil
 }

@@ -113,7 +113,6 @@ func (o *Options) HasConnections() bool {
 func (o *Options) newAudience(world *plant.World, tally *report.Tally) *plant.Audience {
 	if o.Direct {
 		world.PartitionSize = direct.PartitionSize
-		world.SessionPrefix = uint16(o.Index + 1)
 	}
 	packedCount := o.CountPackedProcesses(o.Scenario)
 	isPacked := o.Index < packedCount
