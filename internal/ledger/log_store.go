@@ -65,6 +65,8 @@ type logSource struct {
 	node                                         topology.NodeID
 	receivedAt                                   clock.Millis
 	mergedVersion, writtenVersion, storedVersion uint64
+	// keys are those of its last changes, whose thresholds the next receipt states.
+	keys []linesample.Key
 }
 
 // openLogStore reads the valid frames of the file. After any damage, the other replicas and the edges send everything again.
@@ -101,9 +103,16 @@ func (s *logStore) receiveChanges(now clock.Millis, env *role.Environment, from 
 		s.sources[changes.Incarnation] = source
 	}
 	source.node, source.receivedAt = from, now
+	if len(changes.Samples) > 0 {
+		source.keys = source.keys[:0]
+		for _, sample := range changes.Samples {
+			source.keys = append(source.keys, linesample.DecodeKey(sample))
+		}
+	}
 	t := env.Settings.Topology
 	isFromLedger := slices.Contains(t.ListNodes(config.RoleLedger), from)
-	if changes.AfterVersion <= source.mergedVersion && changes.Version > source.mergedVersion && (isFromLedger || s.admitEdgeChanges(now, env, changes)) {
+	isNext := changes.AfterVersion <= source.mergedVersion && changes.Version > source.mergedVersion
+	if isNext && !s.NeedsOmittedEntries(changes) && (isFromLedger || s.admitEdgeChanges(now, env, changes)) {
 		s.MergeArrivals(now, t.Windows, changes)
 		source.mergedVersion = changes.Version
 		s.isDirty = true
@@ -112,7 +121,7 @@ func (s *logStore) receiveChanges(now clock.Millis, env *role.Environment, from 
 		s.completeAt[from] = max(s.completeAt[from], min(now, clock.Millis(changes.SentAtMs)))
 	}
 	if source.storedVersion == source.mergedVersion {
-		env.Send(from, s.NewReceipt(changes.Incarnation, source.storedVersion))
+		s.sendReceipt(env, changes.Incarnation, source.storedVersion)
 	}
 }
 
@@ -181,11 +190,17 @@ func buildLogSamplesPath(env *role.Environment) string {
 	return filepath.Join(env.DataDirectory, datadir.LogSamplesFile)
 }
 
+func (s *logStore) sendReceipt(env *role.Environment, incarnation, version uint64) {
+	source := s.sources[incarnation]
+	env.Send(source.node, s.NewReceipt(incarnation, version, source.keys...))
+	source.keys = source.keys[:0]
+}
+
 func (s *logStore) sendReceipts(env *role.Environment) {
 	for _, incarnation := range slices.Sorted(maps.Keys(s.sources)) {
 		source := s.sources[incarnation]
 		if source.storedVersion < source.writtenVersion && source.node != "" {
-			env.Send(source.node, s.NewReceipt(incarnation, source.writtenVersion))
+			s.sendReceipt(env, incarnation, source.writtenVersion)
 		}
 		source.storedVersion = source.writtenVersion
 	}

@@ -2,6 +2,7 @@ package linesample
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"kiwara.example/steer/internal/config"
@@ -23,6 +24,8 @@ type Publisher struct {
 	followers map[topology.NodeID]follower
 	// Until pollUntil, the ledgers get messages even if the set is empty.
 	pollUntil clock.Millis
+	// release applies if the publisher is a ledger.
+	release releaseSchedule
 }
 
 type follower struct {
@@ -32,6 +35,8 @@ type follower struct {
 	receipt *message.LogReceipt
 	// answeredAt is what sentAt was at that receipt.
 	answeredAt clock.Millis
+	// thresholds are from the receipts.
+	thresholds map[Key]threshold
 }
 
 // GetAnswerTime returns the time of the last message to ledger before its last receipt, or 0.
@@ -44,17 +49,23 @@ func (p *Publisher) PollLedgers(now clock.Millis) { p.pollUntil = now + pollDura
 
 // SendChanges sends the next changes to each ledger that has answered the previous ones, or has not for resendInterval.
 func (p *Publisher) SendChanges(now clock.Millis, env *role.Environment) {
+	ledgers := env.Settings.Topology.ListNodes(config.RoleLedger)
+	version, completeAt := p.version, now
+	if slices.Contains(ledgers, env.Self) {
+		p.release.advance(now, p.version)
+		version, completeAt = p.release.version, p.release.completeAt
+	}
 	if len(p.windows) == 0 && now >= p.pollUntil {
 		return
 	}
-	for _, ledger := range env.Settings.Topology.ListNodes(config.RoleLedger) {
+	for _, ledger := range ledgers {
 		f := p.followers[ledger]
-		isReady := f.sentVersion <= f.storedVersion && f.storedVersion < p.version
+		isReady := f.sentVersion <= f.storedVersion && f.storedVersion < version
 		if ledger != env.Self && (isReady || now-f.sentAt >= resendInterval) {
-			changes := p.EncodeChanges(f.storedVersion)
+			changes := p.encodeChanges(f.storedVersion, version, f.thresholds)
 			changes.Incarnation = env.Incarnation
-			if changes.Version == p.version {
-				changes.SentAtMs = int64(now)
+			if changes.Version == version {
+				changes.SentAtMs = int64(completeAt)
 			}
 			f.sentVersion, f.sentAt = changes.Version, now
 			p.setFollower(ledger, f)
@@ -68,7 +79,16 @@ func (p *Publisher) RecordReceipt(env *role.Environment, from topology.NodeID, r
 	if receipt.Incarnation == env.Incarnation {
 		f := p.followers[from]
 		if receipt.Version < f.storedVersion {
-			f.sentVersion = 0
+			f.sentVersion, f.thresholds = 0, nil
+		}
+		if f.thresholds == nil {
+			f.thresholds = map[Key]threshold{}
+		}
+		for _, sample := range receipt.Thresholds {
+			f.thresholds[DecodeKey(sample)] = threshold{sample.LineThreshold, sample.DeliveryThreshold}
+		}
+		if f.receipt.GetFirstOpenWindow() != receipt.GetFirstOpenWindow() {
+			maps.DeleteFunc(f.thresholds, func(key Key, _ threshold) bool { return int64(key.Window) < receipt.GetFirstOpenWindow() })
 		}
 		f.storedVersion, f.receipt, f.answeredAt = receipt.Version, receipt, f.sentAt
 		p.markTextHashed(receipt.LastTextHashedWindow)

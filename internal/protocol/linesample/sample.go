@@ -10,7 +10,6 @@
 package linesample
 
 import (
-	"container/heap"
 	"math"
 
 	"kiwara.example/steer/internal/config/topology"
@@ -101,11 +100,11 @@ func (s *Sample) AddLine(line Line) bool {
 		if line.ArrivalRank >= first.arrivalRank {
 			return false
 		}
+	} else if s.isFull() {
+		s.index.deleteHolder(s.lines[0].Hash, s.pop)
+		s.lines.replaceLowest(line)
 	} else {
-		if s.isFull() {
-			s.index.deleteHolder(heap.Pop(&s.lines).(Line).Hash, s.pop)
-		}
-		heap.Push(&s.lines, line)
+		s.lines.push(line)
 	}
 	s.index.setHolder(line, holder{line.Delivery, line.ArrivalRank, s.pop})
 	return true
@@ -114,11 +113,14 @@ func (s *Sample) AddLine(line Line) bool {
 func (s *Sample) isFull() bool { return len(s.lines) > ExactCount }
 
 // computeThreshold returns the least bytes for which a line of the sample stands.
-func (s *Sample) computeThreshold() int64 {
+func (s *Sample) computeThreshold() int64 { return int64(s.findLowestPriority()) }
+
+// findLowestPriority returns 0 unless the sample is full.
+func (s *Sample) findLowestPriority() float64 {
 	if !s.isFull() {
 		return 0
 	}
-	return int64(s.lines[0].computePriority())
+	return s.lines[0].computePriority()
 }
 
 // ListLines returns the lines in no order. The result is valid until the next AddLine.
@@ -146,16 +148,31 @@ func (s *Sample) listWeightedLines(yield func(Line) bool) {
 	}
 }
 
-// lineHeap has the line of the lowest priority first.
+// lineHeap has the line of the lowest priority first. container/heap would allocate each line, and compute each priority again.
 type lineHeap []Line
 
-func (h lineHeap) Len() int           { return len(h) }
-func (h lineHeap) Less(i, j int) bool { return h[i].computePriority() < h[j].computePriority() }
-func (h lineHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *lineHeap) Push(line any)     { *h = append(*h, line.(Line)) }
+func (h *lineHeap) push(line Line) {
+	*h = append(*h, line)
+	lines, index, priority := *h, len(*h)-1, line.computePriority()
+	for ; index > 0 && priority < lines[(index-1)/2].computePriority(); index = (index - 1) / 2 {
+		lines[index] = lines[(index-1)/2]
+	}
+	lines[index] = line
+}
 
-func (h *lineHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+func (h lineHeap) replaceLowest(line Line) {
+	index, priority := 0, line.computePriority()
+	for child := 1; child < len(h); child = 2*index + 1 {
+		childPriority := h[child].computePriority()
+		if child+1 < len(h) {
+			if siblingPriority := h[child+1].computePriority(); siblingPriority < childPriority {
+				child, childPriority = child+1, siblingPriority
+			}
+		}
+		if priority <= childPriority {
+			break
+		}
+		h[index], index = h[child], child
+	}
+	h[index] = line
 }

@@ -13,8 +13,11 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// maxChangeCount bounds one message to about 400 kB.
-const maxChangeCount = 2 * ExactCount
+// maxChangeCount bounds one message to about 400 kB, and maxScannedCount the time for the changes that it leaves out.
+const (
+	maxChangeCount  = 2 * ExactCount
+	maxScannedCount = 8 * maxChangeCount
+)
 
 const pageLength = 1024
 
@@ -237,9 +240,13 @@ func (s *Set) IsFull(now clock.Millis, windows topology.BudgetWindows) bool {
 	return topology.BudgetWindow(len(s.windows)) > windows.WindowAt(now+maxLead)-FindFirstRetainedWindow(now-retention, windows)+spareWindowCount
 }
 
-// NewReceipt confirms the changes of the sender incarnation up to version.
-func (s *Set) NewReceipt(incarnation, version uint64) *message.LogReceipt {
-	return &message.LogReceipt{Incarnation: incarnation, Version: version, FirstOpenWindow: s.firstWindow, LastTextHashedWindow: s.lastTextHashedWindow}
+// NewReceipt confirms the changes of the sender incarnation up to version, and states the thresholds of keys.
+func (s *Set) NewReceipt(incarnation, version uint64, keys ...Key) *message.LogReceipt {
+	receipt := &message.LogReceipt{Incarnation: incarnation, Version: version, FirstOpenWindow: s.firstWindow, LastTextHashedWindow: s.lastTextHashedWindow}
+	for _, key := range keys {
+		receipt.Thresholds = append(receipt.Thresholds, s.findThreshold(key).newSample(key))
+	}
+	return receipt
 }
 
 // IsTextHashed reports whether the lines of window must have the hashes of their texts, which earlier releases have stored.
@@ -256,29 +263,49 @@ func (s *Set) markTextHashed(window *int64) {
 
 // EncodeChanges returns the first changes after afterVersion. Their version is below that of s if more follow.
 func (s *Set) EncodeChanges(afterVersion uint64) *message.LogChanges {
-	first := sort.Search(s.changes.length, func(index int) bool { return s.changes.getChange(index).version > afterVersion })
-	end := min(s.changes.length, first+maxChangeCount)
-	encoded := &message.LogChanges{AfterVersion: afterVersion, Version: s.version, LastTextHashedWindow: s.lastTextHashedWindow}
-	if end < s.changes.length {
-		encoded.Version = s.changes.getChange(end - 1).version
+	return s.encodeChanges(afterVersion, s.version, nil)
+}
+
+// encodeChanges ends at untilVersion, and leaves out the entries that thresholds exclude.
+func (s *Set) encodeChanges(afterVersion, untilVersion uint64, thresholds map[Key]threshold) *message.LogChanges {
+	findFirstAfter := func(version uint64) int {
+		return sort.Search(s.changes.length, func(index int) bool { return s.changes.getChange(index).version > version })
 	}
+	first, end := findFirstAfter(afterVersion), findFirstAfter(untilVersion)
+	encoded := &message.LogChanges{AfterVersion: afterVersion, Version: untilVersion, LastTextHashedWindow: s.lastTextHashedWindow}
 	sampleByTotal := map[*keyedTotal]*message.LogSample{}
-	for index := first; index < end; index++ {
+	var total *keyedTotal
+	var sample *message.LogSample
+	for index, entryCount := first, 0; index < end; index++ {
+		if entryCount == maxChangeCount || index-first == maxScannedCount {
+			encoded.Version = s.changes.getChange(index - 1).version
+			break
+		}
 		c := s.changes.getChange(index)
-		sample := sampleByTotal[c.total]
+		if c.total != total {
+			total, sample = c.total, sampleByTotal[c.total]
+		}
 		if sample == nil {
-			sample = &message.LogSample{
-				Window: int64(c.total.Window), Pop: uint32(c.total.Pop), Lines: &message.LogLines{}, Deliveries: &message.LogLines{}, HasOverlap: c.total.lines.hasOverlap,
-			}
-			sampleByTotal[c.total] = sample
+			sample = thresholds[total.Key].newSample(total.Key)
+			sample.Lines, sample.Deliveries, sample.HasOverlap = &message.LogLines{}, &message.LogLines{}, total.lines.hasOverlap
+			sampleByTotal[total] = sample
 			encoded.Samples = append(encoded.Samples, sample)
 		}
+		if (threshold{sample.LineThreshold, sample.DeliveryThreshold}).excludes(c) {
+			continue
+		}
+		entryCount++
 		switch c.kind {
 		case lineEntry:
 			appendLine(sample.Lines, c.line)
 		case deliveryEntry:
 			appendLine(sample.Deliveries, c.line)
 		case overlapEntry:
+		}
+	}
+	for _, sample := range encoded.Samples {
+		if lines := sample.Lines; len(lines.ArrivalRanks) > 0 && slices.Min(lines.ArrivalRanks) == Unranked {
+			lines.ArrivalRanks, lines.IsUnranked = nil, true
 		}
 	}
 	return encoded
@@ -307,17 +334,19 @@ func (s *Set) MergeArrivals(now clock.Millis, windows topology.BudgetWindows, re
 
 // HasUnrankedLines reports whether MergeArrivals would rank a line of changes.
 func HasUnrankedLines(changes *message.LogChanges) bool {
-	return slices.ContainsFunc(changes.Samples, func(sample *message.LogSample) bool { return slices.Contains(sample.Lines.GetArrivalRanks(), Unranked) })
+	return slices.ContainsFunc(changes.Samples, func(sample *message.LogSample) bool {
+		return sample.Lines.GetIsUnranked() || slices.Contains(sample.Lines.GetArrivalRanks(), Unranked)
+	})
 }
 
 func (s *Set) mergeChanges(received *message.LogChanges, rankArrival func(Key) uint32) {
 	s.markTextHashed(received.LastTextHashedWindow)
 	for _, sample := range received.Samples {
-		key := Key{Window: topology.BudgetWindow(sample.Window), Pop: topology.PopID(sample.Pop)}
+		key := DecodeKey(sample)
 		if s.isDeleted(key.Window) {
 			continue
 		}
-		if len(sample.Lines.GetArrivalRanks()) < len(sample.Lines.GetHashes()) {
+		if !sample.Lines.GetIsUnranked() && len(sample.Lines.GetArrivalRanks()) < len(sample.Lines.GetHashes()) {
 			s.markTextHashed(&sample.Window)
 		}
 		total := s.openTotal(key)
@@ -341,7 +370,7 @@ func (s *Set) addEncoded(total *keyedTotal, kind entryKind, encoded *message.Log
 		if index < len(encoded.ArrivalRanks) {
 			line.ArrivalRank = encoded.ArrivalRanks[index]
 		}
-		if line.ArrivalRank == Unranked {
+		if line.ArrivalRank == Unranked || encoded.IsUnranked {
 			line.ArrivalRank = arrivalRank
 		}
 		s.addEntry(total, kind, line)

@@ -29,7 +29,7 @@ type LogChanges struct {
 	AfterVersion uint64                 `protobuf:"varint,2,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	Version      uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	Samples      []*LogSample           `protobuf:"bytes,4,rep,name=samples,proto3" json:"samples,omitempty"`
-	// sent_at_ms is set if the sender has no change after version.
+	// sent_at_ms, unless 0, is a time at which the sender had no change after version.
 	SentAtMs int64 `protobuf:"varint,5,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
 	// The lines of the windows up to last_text_hashed_window are identified by their text, also if they have a request identifier.
 	LastTextHashedWindow *int64 `protobuf:"zigzag64,6,opt,name=last_text_hashed_window,json=lastTextHashedWindow,proto3,oneof" json:"last_text_hashed_window,omitempty"`
@@ -118,8 +118,10 @@ type LogReceipt struct {
 	FirstOpenWindow *int64 `protobuf:"zigzag64,3,opt,name=first_open_window,json=firstOpenWindow,proto3,oneof" json:"first_open_window,omitempty"`
 	// last_text_hashed_window is that of LogChanges.
 	LastTextHashedWindow *int64 `protobuf:"zigzag64,4,opt,name=last_text_hashed_window,json=lastTextHashedWindow,proto3,oneof" json:"last_text_hashed_window,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// thresholds has the ledger's own, without entries, for the samples of the sender's last changes.
+	Thresholds    []*LogSample `protobuf:"bytes,5,rep,name=thresholds,proto3" json:"thresholds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogReceipt) Reset() {
@@ -180,16 +182,26 @@ func (x *LogReceipt) GetLastTextHashedWindow() int64 {
 	return 0
 }
 
+func (x *LogReceipt) GetThresholds() []*LogSample {
+	if x != nil {
+		return x.Thresholds
+	}
+	return nil
+}
+
 // LogSample has a part of the linesample.Total of one PoP and budget window.
 type LogSample struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Window        int64                  `protobuf:"zigzag64,1,opt,name=window,proto3" json:"window,omitempty"`
-	Pop           uint32                 `protobuf:"varint,2,opt,name=pop,proto3" json:"pop,omitempty"`
-	Lines         *LogLines              `protobuf:"bytes,3,opt,name=lines,proto3" json:"lines,omitempty"`
-	Deliveries    *LogLines              `protobuf:"bytes,4,opt,name=deliveries,proto3" json:"deliveries,omitempty"`
-	HasOverlap    bool                   `protobuf:"varint,5,opt,name=has_overlap,json=hasOverlap,proto3" json:"has_overlap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Window     int64                  `protobuf:"zigzag64,1,opt,name=window,proto3" json:"window,omitempty"`
+	Pop        uint32                 `protobuf:"varint,2,opt,name=pop,proto3" json:"pop,omitempty"`
+	Lines      *LogLines              `protobuf:"bytes,3,opt,name=lines,proto3" json:"lines,omitempty"`
+	Deliveries *LogLines              `protobuf:"bytes,4,opt,name=deliveries,proto3" json:"deliveries,omitempty"`
+	HasOverlap bool                   `protobuf:"varint,5,opt,name=has_overlap,json=hasOverlap,proto3" json:"has_overlap,omitempty"`
+	// The lines and the deliveries whose priority is at most these are left out.
+	LineThreshold     float64 `protobuf:"fixed64,6,opt,name=line_threshold,json=lineThreshold,proto3" json:"line_threshold,omitempty"`
+	DeliveryThreshold float64 `protobuf:"fixed64,7,opt,name=delivery_threshold,json=deliveryThreshold,proto3" json:"delivery_threshold,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogSample) Reset() {
@@ -257,6 +269,20 @@ func (x *LogSample) GetHasOverlap() bool {
 	return false
 }
 
+func (x *LogSample) GetLineThreshold() float64 {
+	if x != nil {
+		return x.LineThreshold
+	}
+	return 0
+}
+
+func (x *LogSample) GetDeliveryThreshold() float64 {
+	if x != nil {
+		return x.DeliveryThreshold
+	}
+	return 0
+}
+
 // LogLines has parallel lists.
 type LogLines struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -267,6 +293,8 @@ type LogLines struct {
 	OffsetsMs []uint32 `protobuf:"varint,4,rep,packed,name=offsets_ms,json=offsetsMs,proto3" json:"offsets_ms,omitempty"`
 	// arrival_ranks has the linesample.Line.ArrivalRank of each entry. Earlier releases lack it.
 	ArrivalRanks []uint32 `protobuf:"varint,5,rep,packed,name=arrival_ranks,json=arrivalRanks,proto3" json:"arrival_ranks,omitempty"`
+	// is_unranked replaces arrival_ranks in a message of an edge if each is linesample.Unranked, which takes 5 bytes.
+	IsUnranked bool `protobuf:"varint,6,opt,name=is_unranked,json=isUnranked,proto3" json:"is_unranked,omitempty"`
 	// line_counts is the lines of each delivery. It is empty in the list of lines.
 	LineCounts    []uint32 `protobuf:"varint,300,rep,packed,name=line_counts,json=lineCounts,proto3" json:"line_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -338,6 +366,13 @@ func (x *LogLines) GetArrivalRanks() []uint32 {
 	return nil
 }
 
+func (x *LogLines) GetIsUnranked() bool {
+	if x != nil {
+		return x.IsUnranked
+	}
+	return false
+}
+
 func (x *LogLines) GetLineCounts() []uint32 {
 	if x != nil {
 		return x.LineCounts
@@ -405,15 +440,18 @@ const file_usage_proto_rawDesc = "" +
 	"\n" +
 	"sent_at_ms\x18\x05 \x01(\x03R\bsentAtMs\x12:\n" +
 	"\x17last_text_hashed_window\x18\x06 \x01(\x12H\x00R\x14lastTextHashedWindow\x88\x01\x01B\x1a\n" +
-	"\x18_last_text_hashed_window\"\xe7\x01\n" +
+	"\x18_last_text_hashed_window\"\x99\x02\n" +
 	"\n" +
 	"LogReceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\x11first_open_window\x18\x03 \x01(\x12H\x00R\x0ffirstOpenWindow\x88\x01\x01\x12:\n" +
-	"\x17last_text_hashed_window\x18\x04 \x01(\x12H\x01R\x14lastTextHashedWindow\x88\x01\x01B\x14\n" +
+	"\x17last_text_hashed_window\x18\x04 \x01(\x12H\x01R\x14lastTextHashedWindow\x88\x01\x01\x120\n" +
+	"\n" +
+	"thresholds\x18\x05 \x03(\v2\x10.steer.LogSampleR\n" +
+	"thresholdsB\x14\n" +
 	"\x12_first_open_windowB\x1a\n" +
-	"\x18_last_text_hashed_window\"\xae\x01\n" +
+	"\x18_last_text_hashed_window\"\x84\x02\n" +
 	"\tLogSample\x12\x16\n" +
 	"\x06window\x18\x01 \x01(\x12R\x06window\x12\x10\n" +
 	"\x03pop\x18\x02 \x01(\rR\x03pop\x12%\n" +
@@ -422,7 +460,9 @@ const file_usage_proto_rawDesc = "" +
 	"deliveries\x18\x04 \x01(\v2\x0f.steer.LogLinesR\n" +
 	"deliveries\x12\x1f\n" +
 	"\vhas_overlap\x18\x05 \x01(\bR\n" +
-	"hasOverlap\"\xc9\x01\n" +
+	"hasOverlap\x12%\n" +
+	"\x0eline_threshold\x18\x06 \x01(\x01R\rlineThreshold\x12-\n" +
+	"\x12delivery_threshold\x18\a \x01(\x01R\x11deliveryThreshold\"\xea\x01\n" +
 	"\bLogLines\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x1f\n" +
 	"\vbyte_counts\x18\x02 \x03(\x03R\n" +
@@ -432,7 +472,9 @@ const file_usage_proto_rawDesc = "" +
 	"deliveries\x12\x1d\n" +
 	"\n" +
 	"offsets_ms\x18\x04 \x03(\rR\toffsetsMs\x12#\n" +
-	"\rarrival_ranks\x18\x05 \x03(\rR\farrivalRanks\x12 \n" +
+	"\rarrival_ranks\x18\x05 \x03(\rR\farrivalRanks\x12\x1f\n" +
+	"\vis_unranked\x18\x06 \x01(\bR\n" +
+	"isUnranked\x12 \n" +
 	"\vline_counts\x18\xac\x02 \x03(\rR\n" +
 	"lineCounts\"&\n" +
 	"\fChannelUsage\x12\x16\n" +
@@ -460,13 +502,14 @@ var file_usage_proto_goTypes = []any{
 }
 var file_usage_proto_depIdxs = []int32{
 	2, // 0: steer.LogChanges.samples:type_name -> steer.LogSample
-	3, // 1: steer.LogSample.lines:type_name -> steer.LogLines
-	3, // 2: steer.LogSample.deliveries:type_name -> steer.LogLines
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 1: steer.LogReceipt.thresholds:type_name -> steer.LogSample
+	3, // 2: steer.LogSample.lines:type_name -> steer.LogLines
+	3, // 3: steer.LogSample.deliveries:type_name -> steer.LogLines
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_usage_proto_init() }
