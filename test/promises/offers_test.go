@@ -65,10 +65,7 @@ func (w *world) runOfferingPop(ctx context.Context, client *http.Client, pop int
 		w.Lock()
 		current.TimeMs = w.getTimeMs()
 		if !w.hasIncidents {
-			current.Headroom = int64(w.audienceCount / 10)
-			if isPremium(pop) {
-				current.Headroom /= 5
-			}
+			current.Headroom = w.computeHeadroom(pop)
 			current.HeadroomKbps = current.Headroom * cmp.Or(w.record.Field.ArrivalKbps, 3000)
 		} else if random.IntN(10) == 0 {
 			current.Headroom = []int64{0, 5, 10, 25, 25, 50, 50, 100}[random.IntN(8)] * int64(w.audienceCount) / 1000
@@ -85,6 +82,14 @@ func (w *world) runOfferingPop(ctx context.Context, client *http.Client, pop int
 		}
 		w.Unlock()
 	}
+}
+
+// computeHeadroom returns the arrivals that pop offers outside incidents.
+func (w *world) computeHeadroom(pop int) int64 {
+	if isPremium(pop) || w.isHeadroomLow {
+		return int64(w.audienceCount / 50)
+	}
+	return int64(w.audienceCount / 10)
 }
 
 func (w *world) buildOfferReport(reporter *popReporter, current offer) queuedReport {

@@ -173,11 +173,14 @@ func (w *world) isOverloaded(edge int) bool {
 // meanwhile reach their new PoP together, without another admission.
 func (r *run) drainDuringShortPause(ctx context.Context) {
 	const pauseMs = idleTimeoutMs - 2*segmentMs
-	w := r.world
+	r.drainAlpha(ctx, pauseMs)
+	r.world.runHalfTime(ctx, r.world.getTimeMs()+pauseMs)
+}
+
+func (r *run) drainAlpha(ctx context.Context, durationMs uint32) {
 	operator := r.newOperators()[0]
-	drain := admin.OverrideRequest{Change: admin.Change{Author: "test", Reason: "drain"}, Kind: "drain", Provider: "alpha", DurationSeconds: pauseMs / 1000}
-	r.waitUntil("the drain is set", func() bool { return w.submitOverride(ctx, operator, drain) })
-	w.runHalfTime(ctx, w.getTimeMs()+pauseMs)
+	drain := admin.OverrideRequest{Change: admin.Change{Author: "test", Reason: "drain"}, Kind: "drain", Provider: "alpha", DurationSeconds: durationMs / 1000}
+	r.waitUntil("the drain is set", func() bool { return r.world.submitOverride(ctx, operator, drain) })
 }
 
 // runHalfTime pauses four in five viewers until endMs, when they all resume at once.

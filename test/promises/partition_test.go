@@ -26,13 +26,12 @@ func TestPartitionedEdgesNearTheCap(t *testing.T) {
 	lateMeter := map[string]int64{"bravo": 20_000}
 	for name, load := range map[string]workload{
 		// The floors of all viewers would cost 1.17 times the cap.
-		"Floors":       {paidKbps: 600, field: &fieldProfile{PlayerKinds: []playerKind{modulePlayer}, GatedProviders: allProviders}},
-		"MixedPlayers": {paidKbps: capKbps, field: &fieldProfile{PlayerKinds: allPlayerKinds, GatedProviders: allProviders[:1], MeterDelaysMs: lateMeter}},
+		"Floors":       {paidKbps: 600, field: &fieldProfile{PlayerKinds: []playerKind{modulePlayer}, GatedProviders: allProviders}, run: runPartitionsAndDrain},
+		"MixedPlayers": {paidKbps: capKbps, field: &fieldProfile{PlayerKinds: allPlayerKinds, GatedProviders: allProviders[:1], MeterDelaysMs: lateMeter}, run: runEdgePartitions},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			load.windowMs = partitionWindowMs
-			load.run = runEdgePartitions
 			load.field.StartPeriodMs = admissionWindowMs
 			load.field.ArrivalKbps = 1000
 			r := recordRun(t, load)
@@ -72,6 +71,22 @@ func runEdgePartitions(ctx context.Context, r *run) {
 		sleepUntil(2 * partitionWindowMs)
 	})
 	r.waitUntilReady(ctx)
+}
+
+// runPartitionsAndDrain makes the headroom bind after runEdgePartitions, in which the seats may admit fewer joiners than it does.
+// A move needs no seat, and the drained PoPs have several times as many players as the others then accept in a window.
+func runPartitionsAndDrain(ctx context.Context, r *run) {
+	runEdgePartitions(ctx, r)
+	w := r.world
+	w.update(func() { w.isHeadroomLow = true })
+	r.waitForWorld("the low headroom is in effect", func() bool {
+		return countMatches(w.record.Offers, func(o offer) bool {
+			return !isPremium(o.Pop) && o.Headroom == w.computeHeadroom(o.Pop) && o.EffectiveMs != noTime && o.EffectiveMs < w.getTimeMs()
+		}) >= 2*len(pops)
+	})
+	const drainMs = 2 * admissionWindowMs
+	r.drainAlpha(ctx, drainMs)
+	sleepFor(ctx, drainMs)
 }
 
 // resumeWithoutEdges ends a half-time while all edges are paused.

@@ -26,9 +26,9 @@ type world struct {
 	record       record
 	viewers      []*viewer
 	// meterBits and servedBits are the meters of the packed and of the field workloads, indexed by PoP.
-	meterBits, servedBits []int64
-	logLines              []byte
-	isHalfTime            bool
+	meterBits, servedBits     []int64
+	logLines                  []byte
+	isHalfTime, isHeadroomLow bool
 	// splitEdge, unless nil, is the edge whose audience routeRequest splits.
 	splitEdge *int
 	// mediaStallEndMs is the time until which the media root answers no gate.
