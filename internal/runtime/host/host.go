@@ -235,6 +235,12 @@ func (h *Host) driveNode(ctx context.Context) {
 		case delivery := <-eventInbox:
 			deliveries = append(deliveries, delivery)
 		}
+		// The select above picks at random, so under a backlog a tick could wait for several batches.
+		select {
+		case <-ticker.C:
+			isTickDue = true
+		default:
+		}
 		// The clock is read after the messages are taken, so a pause can never make a message look earlier.
 		deliveries = h.Transport.CompleteBatch(deliveries)
 		if !h.tryDo(func(now clock.Millis, n *node.Node) { h.deliver(now, n, deliveries, isTickDue) }) {

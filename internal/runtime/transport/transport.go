@@ -136,9 +136,12 @@ func (t *Transport) Close() {
 	t.running.Wait()
 }
 
+// carriesEvents reports whether envelope has bulk data, which must not delay control messages. A batch of control messages with the
+// log samples of hundreds of edges would outlast a ledger's election timeout.
 func carriesEvents(envelope link.Envelope) bool {
 	_, isEvents := envelope.Payload.(*message.EventBatch)
-	return isEvents
+	changes, _ := envelope.Payload.(*message.LogChanges)
+	return isEvents || len(changes.GetSamples()) > 0
 }
 
 // announcesGeneration reports whether envelope has the settings of a signed restore, for a node that has never answered and so may

@@ -170,6 +170,20 @@ func TestBlockedEventsDelayNeitherControlMessagesNorOtherPeers(t *testing.T) {
 	f.receiveDelivery(healthy.EventInbox)
 }
 
+func TestLogSamplesDoNotQueueWithControlMessages(t *testing.T) {
+	f := newFixture(t)
+	edge, ledger := f.startTransport("edge-1"), f.startTransport("ledger-1")
+	samples := newProbe(0)
+	samples.Payload = &message.LogChanges{Samples: []*message.LogSample{{}}}
+	launchertest.WaitUntil(t, "the ledger has log samples", func() bool {
+		edge.Send("ledger-1", samples)
+		return len(ledger.EventInbox)+len(ledger.ControlInbox) > 0
+	})
+	if count := len(ledger.ControlInbox); count > 0 {
+		t.Errorf("the control inbox has %d frames, expected none", count)
+	}
+}
+
 func TestAuthorityRotationLosesNoMessage(t *testing.T) {
 	f := newFixture(t)
 	edge := f.startTransport("edge-1")
