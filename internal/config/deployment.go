@@ -42,6 +42,15 @@ type Player struct {
 	DirectiveHold time.Duration `yaml:"directive_hold,omitempty"`
 }
 
+// GetLongReportInterval returns the report interval of a steady session: twice the usual one, if that is 1 or 2 s, and a ceiling
+// outlasts two of the result. Otherwise it is the usual one.
+func (p *Player) GetLongReportInterval() time.Duration {
+	if interval := 2 * p.ReportInterval; p.ReportInterval%time.Second == 0 && interval <= 4*time.Second && 2*interval < p.DirectiveHold {
+		return interval
+	}
+	return p.ReportInterval
+}
+
 // GetMaxReportInterval returns the longest report interval that an overloaded edge requests. It is half the directive
 // hold, so that one lost reply does not lower a ceiling.
 func (p *Player) GetMaxReportInterval() time.Duration {

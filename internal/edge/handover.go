@@ -20,12 +20,12 @@ type handover struct {
 	isRedirecting          bool
 	// redirectingSince is the time since which a draining edge redirects, or 0.
 	redirectingSince clock.Millis
-	// reportsDueAt is the latest report time that an overloaded edge requested before redirectingSince.
+	// reportsDueAt is the latest report time that the edge requested before redirectingSince.
 	reportsDueAt clock.Millis
 }
 
 // HandOver makes every directive send its player to a peer, ahead of a shutdown. It returns true once each player has
-// had its report interval, which an overload may have lengthened, in which to be redirected.
+// had its report interval, which the edge may have lengthened, in which to be redirected.
 func (e *Edge) HandOver(now clock.Millis) (isDone bool) {
 	h := &e.peers.handover
 	if !h.isDraining {

@@ -121,7 +121,7 @@ func (e *Edge) handleDueReports(now clock.Millis, directives []player.Directive)
 	due := &e.dueReports
 	e.handleChunk(now, due.reports[:due.count], due.directives[:])
 	for offset, index := range due.indices[:due.count] {
-		due.directives[offset].ReportAfterMs = directives[index].ReportAfterMs
+		due.directives[offset].ReportAfterMs = max(due.directives[offset].ReportAfterMs, directives[index].ReportAfterMs)
 		directives[index] = due.directives[offset]
 	}
 	due.count = 0

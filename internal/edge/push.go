@@ -84,8 +84,8 @@ func (e *Edge) TakeGatePushes() []GatePush {
 
 // isRenewalDue reports whether a ceiling that ends at ceilingUntil could expire if the session's next report is lost.
 // A player reports once per TTL, which is whole seconds.
-func (e *Edge) isRenewalDue(now, ceilingUntil clock.Millis) bool {
-	return ceilingUntil-now <= 2*numeric.RoundUp(e.getReportInterval(), clock.Second)+player.ReplyTimeout
+func isRenewalDue(now, ceilingUntil, interval clock.Millis) bool {
+	return ceilingUntil-now <= 2*numeric.RoundUp(interval, clock.Second)+player.ReplyTimeout
 }
 
 // mayHaveCrossedMove reports whether the player may have taken a pushed move since it sent report. A directive for the
@@ -114,7 +114,7 @@ func (e *Edge) isDirectiveRedundant(now clock.Millis, s *session, state *pushSta
 		// A renewal must also precede the time from which Grant.RungAfterReply counts the ceiling as expired.
 		ceilingUntil -= 2 * player.ReplyTimeout
 	}
-	return isUnchanged && isHeld && hasReducedStep && !e.isRenewalDue(now, ceilingUntil)
+	return isUnchanged && isHeld && hasReducedStep && !isRenewalDue(now, ceilingUntil, e.getReportInterval())
 }
 
 // limitByPush keeps a session that may not rise at or below the last ceiling, which its report may not echo yet. A later
@@ -169,7 +169,7 @@ func (e *Edge) recordDirective(now clock.Millis, s *session, report *player.Repo
 		extended.push.recordGrant(now, s, directive.Ceiling)
 	}
 	if isGated && directive.Ceiling.Kbps != 0 {
-		e.queueGatePush(&extended.gate, push)
+		e.queueGatePush(&extended.gate, push, e.getSessionInterval(s))
 	}
 	// The report of a session that is moving describes the path that it leaves.
 	if path == report.Path && extended.push.grant.Kbps != 0 && !extended.push.mayHaveCrossedMove(now, s, report) {
@@ -198,8 +198,8 @@ func (e *Edge) queueGateRelease(last *gateState, next GatePush) {
 }
 
 // queueGatePush skips a grant that only extends a ceiling which the gate still has for long enough.
-func (e *Edge) queueGatePush(last *gateState, push GatePush) {
-	isKnown := push.MovedAt == 0 && push.Pop == last.pop && push.Grant.Kbps == last.kbps && !e.isRenewalDue(push.IssuedAt, last.ceilingUntil)
+func (e *Edge) queueGatePush(last *gateState, push GatePush, interval clock.Millis) {
+	isKnown := push.MovedAt == 0 && push.Pop == last.pop && push.Grant.Kbps == last.kbps && !isRenewalDue(push.IssuedAt, last.ceilingUntil, interval)
 	if !isKnown && len(e.gatePushes) < maxPushCount {
 		push.MovedAt = max(push.MovedAt, last.movedAt)
 		e.gatePushes = append(e.gatePushes, push)

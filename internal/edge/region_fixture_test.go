@@ -33,6 +33,8 @@ type regionFixture struct {
 	arrivalKbps int64
 	// failingPops are those that the pop-agents signal as failing, and unknownPops those whose recovery is unknown.
 	failingPops, unknownPops []topology.PopID
+	// moduleCount is the number of module players that they signal on each other PoP.
+	moduleCount float32
 }
 
 func newRegionFixture(deployment *config.Deployment) *regionFixture {
@@ -117,6 +119,8 @@ func (f *regionFixture) renewPermissions(e *Edge) {
 				signal = &message.PopSignal{State: message.PopState_POP_STATE_FAILING}
 			} else if slices.Contains(f.unknownPops, pop) {
 				signal = &message.PopSignal{State: message.PopState_POP_STATE_UNKNOWN}
+			} else if f.moduleCount > 0 {
+				signal = &message.PopSignal{State: message.PopState_POP_STATE_HEALTHY, Audience: &message.PopAudience{ModuleCount: f.moduleCount}}
 			}
 			grants.Grants = append(grants.Grants, &message.TokenGrant{
 				Pop: uint32(pop), Signal: signal, UsedLimit: 1e9, SpareCount: 1e9, ValidUntilMs: now + 1500,

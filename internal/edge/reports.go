@@ -99,6 +99,9 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 	proposal := e.dispatcher.Decide(now, &s.dispatch, request)
 	if isGuarded {
 		e.answerReport(now, s, request, e.overrule(now, s, request, proposal), directive)
+		if proposal.IsSteady && e.allowsLongInterval(now, s, report, directive) {
+			proposal.ReviewAt = e.grantLongInterval(now, s, request, directive)
+		}
 		if !isAbandoned(now, report) {
 			e.recordDirective(now, s, report, directive, proposal.ReviewAt)
 		}

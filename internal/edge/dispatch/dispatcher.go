@@ -76,6 +76,8 @@ type Proposal struct {
 	IsUrgent bool
 	// IsFailover means that the session goes to MoveTo because its path fails.
 	IsFailover bool
+	// IsSteady means that the session stays, and that its next report may wait for the long interval. See ExtendInterval.
+	IsSteady bool
 }
 
 // Dispatcher chooses each session's path and ceiling within its cohort's lease. It allocates nothing per report.
@@ -87,6 +89,8 @@ type Dispatcher struct {
 	random     rand.PCG
 	// intervalMs is the expected time between two reports of a session.
 	intervalMs float32
+	// longIntervalMs is that of a steady session.
+	longIntervalMs float32
 	// maxViewerMs bounds the viewer time that one report stands for.
 	maxViewerMs float32
 	slotNumber  clock.Millis
@@ -143,6 +147,7 @@ func (d *Dispatcher) Reconfigure(now clock.Millis, updated *settings.Settings) {
 	d.settings = updated
 	d.parameters = policy.ResolveOrDefault(t.Deployment.Policy)
 	d.SetReportInterval(clock.FromDuration(t.Deployment.Player.ReportInterval))
+	d.longIntervalMs = float32(clock.FromDuration(t.Deployment.Player.GetLongReportInterval()))
 	d.sampledChannels = nil
 	d.channels = sliceutil.Extend(d.channels, len(t.Channels))
 	for index := range t.Channels {

@@ -79,8 +79,12 @@ func (d *Dispatcher) readDownload(now clock.Millis, s *Session, report *player.R
 		result.rateKbps = float32(key)
 		if isAverage && s.isKeyAverage && s.segmentAt != 0 {
 			// The player reports a moving average, whose change gives the last download.
-			previousKbps := float32(s.segmentKey)
-			result.rateKbps = max(previousKbps+(result.rateKbps-previousKbps)/float32(d.parameters.ThroughputGain), result.rateKbps/4)
+			previousKbps, gain := float32(s.segmentKey), float32(d.parameters.ThroughputGain)
+			if s.wasGapLong {
+				// It gives the mean of two downloads.
+				gain *= 2 - gain
+			}
+			result.rateKbps = max(previousKbps+(result.rateKbps-previousKbps)/gain, result.rateKbps/4)
 		}
 	}
 	result.isComplete = key != s.segmentKey

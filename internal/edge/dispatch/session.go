@@ -72,6 +72,8 @@ type Session struct {
 	proposedKind moveKind
 	// wasPremiumRefused means that the last proposed move was to a premium PoP, and did not happen.
 	wasPremiumRefused bool
+	// wasGapLong and isNextGapLong mean that the player was given the long interval for its last report, and for its next one.
+	wasGapLong, isNextGapLong bool
 }
 
 func (s *Session) setFlag(flag sessionFlags, isSet bool) {

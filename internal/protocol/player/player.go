@@ -138,7 +138,7 @@ type Directive struct {
 	MoveTo topology.PopID
 	// MaxKbps is 0, or the top rung that the manifest of a joiner may have.
 	MaxKbps uint16
-	// ReportAfterMs is 0, or a longer report interval that an overloaded edge requests.
+	// ReportAfterMs is 0, or a longer report interval that the edge requests: it is overloaded, or the session is steady.
 	ReportAfterMs uint16
 	// RedirectToPeer tells the player to send its next report to another edge of its region.
 	RedirectToPeer bool

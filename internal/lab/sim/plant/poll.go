@@ -57,7 +57,10 @@ func (p *partition) takePollReply(from *sender, reply *polling.Poll) {
 	case p.isAborted(from):
 	default:
 		if !p.sessions[from.viewer].isFlooding {
-			p.scheduleReport(from.viewer, p.step+min(int32(reply.TTL/StepMs), maxMessageDelaySteps))
+			// A player repeats a failed poll after its last TTL too.
+			steps := min(int32(reply.TTL/StepMs), maxMessageDelaySteps)
+			p.clients[from.viewer].extraReportSteps = steps - p.reportSteps
+			p.scheduleReport(from.viewer, p.step+steps)
 		}
 		p.takeState(from, reply)
 	}

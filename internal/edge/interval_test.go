@@ -1,0 +1,112 @@
+package edge
+
+import (
+	"testing"
+
+	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/role"
+)
+
+// steadyViewer completes a fast download before each report, on a PoP with many modules.
+type steadyViewer struct {
+	*testViewer
+	edgeIndex int
+	reply     polling.Reply
+}
+
+func newSteadyViewer(kind player.Kind) *steadyViewer {
+	f := newRegionFixture(newGatedDeployment())
+	f.moduleCount = 1000
+	v := &steadyViewer{testViewer: f.join(kind)}
+	for range 10 {
+		v.report(2*clock.Second, nil)
+	}
+	return v
+}
+
+// report sends a report after delay. alter may be nil.
+func (v *steadyViewer) report(delay clock.Millis, alter func(*polling.Poll)) {
+	v.advance(delay)
+	polls := []polling.Poll{v.buildPoll()}
+	polls[0].Measurement.ThroughputKbps += uint32(v.now / clock.Second % 100)
+	if alter != nil {
+		alter(&polls[0])
+	}
+	v.edges[v.edgeIndex].HandlePolls(v.now, polls)
+	v.state, v.source, v.reply = polls[0].State, polling.FromReload, polls[0].Reply
+}
+
+func TestOnlyASteadyStandardPlayerGetsTheLongTTL(t *testing.T) {
+	if ttl := newSteadyViewer(player.Standard).reply.TTL; ttl != 4*clock.Second {
+		t.Errorf("a steady player has a TTL of %d ms, expected 4000", ttl)
+	}
+	if ttl := newSteadyViewer(player.Module).reply.TTL; ttl != 2*clock.Second {
+		t.Errorf("a module that polls has a TTL of %d ms, expected 2000", ttl)
+	}
+	for name, disturb := range map[string]func(*steadyViewer, *polling.Poll){
+		"an error":        func(_ *steadyViewer, p *polling.Poll) { p.Measurement.ErrorCount = 1 },
+		"a slow download": func(_ *steadyViewer, p *polling.Poll) { p.Measurement.ThroughputKbps = 3000 },
+		"no measurement":  func(_ *steadyViewer, p *polling.Poll) { p.Measurement = polling.Measurement{Path: topology.NoPop} },
+		"another edge":    func(v *steadyViewer, _ *polling.Poll) { v.edgeIndex = 1 },
+		"a draining edge": func(v *steadyViewer, _ *polling.Poll) { v.edges[0].HandOver(v.now) },
+		"few modules": func(v *steadyViewer, _ *polling.Poll) {
+			v.moduleCount = 10
+			v.advance(clock.Second)
+		},
+		"another PoP's failure": func(v *steadyViewer, _ *polling.Poll) {
+			v.failingPops = []topology.PopID{roletest.PremiumPop}
+			v.advance(1500)
+		},
+	} {
+		v := newSteadyViewer(player.Standard)
+		if v.report(4*clock.Second, func(p *polling.Poll) { disturb(v, p) }); v.reply.TTL != 2*clock.Second {
+			t.Errorf("after %s, the TTL is %d ms, expected 2000", name, v.reply.TTL)
+		}
+	}
+}
+
+func TestPlayerWithTheLongTTLCountsAndKeepsItsCeilingUntilItIsOverdue(t *testing.T) {
+	v := newSteadyViewer(player.Standard)
+	e := v.edges[0]
+	for range 5 {
+		for range 4400 / role.TickInterval {
+			v.advance(role.TickInterval)
+			_, s := e.sessions.locate(1)
+			gate := e.extensions.get(1).gate
+			if !s.isWatching(v.now, e.getInactivityLimit(v.now)) || s.charge.GetUsedKbps() == 0 || gate.kbps != 4500 || gate.ceilingUntil-v.now < 5*clock.Second {
+				t.Fatalf("%d ms after a poll, the session is %+v and its gate has %+v", v.now-s.reportedAt, *s, gate)
+			}
+		}
+		v.report(0, nil)
+	}
+	if v.advance(5400); e.extensions.get(1).gate.kbps != 365 {
+		t.Errorf("the gate of an overdue player has %d kbit/s, expected 365", e.extensions.get(1).gate.kbps)
+	}
+}
+
+func TestDrainingEdgeWaitsForTheLongTTL(t *testing.T) {
+	v := newSteadyViewer(player.Standard)
+	v.edges[0].HandOver(v.now)
+	if v.advance(4 * clock.Second); v.edges[0].HandOver(v.now) {
+		t.Error("the edge has stopped before the poll that was due")
+	}
+}
+
+func TestImpairedLinkCutsAStandardPlayerAtItsGateBeforeItPolls(t *testing.T) {
+	v := newSteadyViewer(player.Standard)
+	e := v.edges[0]
+	for session := uint64(2); session < 6; session++ {
+		other := testViewer{regionFixture: v.regionFixture, state: v.state}
+		other.state.Session, other.state.Kind = session, player.Module
+		poll := other.buildPoll()
+		poll.Measurement.ErrorCount = 1
+		other.send(0, poll)
+	}
+	if v.advance(role.TickInterval); e.extensions.get(1).gate.kbps != 365 {
+		t.Errorf("the gate has %d kbit/s, expected 365", e.extensions.get(1).gate.kbps)
+	}
+}
