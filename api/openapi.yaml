@@ -488,6 +488,7 @@ components:
             The edge sends undirected instead if a listed pathway costs more than the grant pays for.
         X-SEQUENCE: {type: integer, description: On a WebSocket. Discard a directive whose sequence is not above the last one taken.}
         X-REPORT: {type: integer, description: On a WebSocket. The report from whose sending all durations count.}
+        X-MAY-DEFER: {type: boolean, description: On a WebSocket. The next sample may wait for the report after it; see websocket.md.}
         X-DEADLINE-MS: {type: integer, default: 1000, description: Discard a directive that arrives later.}
     SessionRequest:
       type: object

@@ -12,26 +12,23 @@ func (e *Edge) getLongInterval() clock.Millis {
 	return clock.FromDuration(e.env.Settings.Topology.Deployment.Player.GetLongReportInterval())
 }
 
-// getSessionInterval returns the expected time from the last report of s to its next one.
-func (e *Edge) getSessionInterval(s *session) clock.Millis {
-	if s.dispatch.HasLongInterval() {
-		return max(e.getLongInterval(), e.getReportInterval())
-	}
-	return e.getReportInterval()
-}
-
 // allowsLongInterval excludes a session whose reports go to any edge, since each of those counts it for one interval, and one whose
 // ceiling a shortage of credit has shortened.
 func (e *Edge) allowsLongInterval(now clock.Millis, s *session, report *player.Report, directive *player.Directive) bool {
 	interval := e.getLongInterval()
-	return report.Kind == player.Standard && interval > e.getReportInterval() && directive.MoveTo == topology.NoPop &&
+	mayWait := report.Kind == player.Standard || report.Flags&(player.AcceptsPush|player.NoBucket) == player.AcceptsPush
+	return mayWait && interval > e.getReportInterval() && directive.MoveTo == topology.NoPop &&
 		directive.Ceiling.CeilingUntil-now >= 2*interval && !s.charge.IsWandering(now) && !e.peers.handover.isDraining
 }
 
 // grantLongInterval returns the time at which the next report is overdue.
 func (e *Edge) grantLongInterval(now clock.Millis, s *session, request *dispatch.Request, directive *player.Directive) (reviewAt clock.Millis) {
 	interval := e.getLongInterval()
-	directive.ReportAfterMs = uint16(interval)
+	if request.Report.Kind == player.Standard {
+		directive.ReportAfterMs = uint16(interval)
+	} else {
+		directive.MayDefer = true
+	}
 	s.charge.ExpectReport(now, interval)
 	h := &e.peers.handover
 	h.reportsDueAt = max(h.reportsDueAt, now+interval)

@@ -1,12 +1,15 @@
 package edge
 
 import (
+	"slices"
 	"testing"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/role"
 )
@@ -108,5 +111,44 @@ func TestImpairedLinkCutsAStandardPlayerAtItsGateBeforeItPolls(t *testing.T) {
 	}
 	if v.advance(role.TickInterval); e.extensions.get(1).gate.kbps != 365 {
 		t.Errorf("the gate has %d kbit/s, expected 365", e.extensions.get(1).gate.kbps)
+	}
+}
+
+func TestSteadyModuleMayDeferASampleAfterEachRenewalAndKeepsItsTTL(t *testing.T) {
+	v := newSteadyViewer(player.Module)
+	v.route = 1
+	var permissionCount int
+	for range 6 {
+		if v.report(2*clock.Second, nil); v.reply.MayDefer != v.reply.HasDirective || v.reply.TTL != 2*clock.Second {
+			t.Errorf("the reply is %+v, expected MayDefer with each directive, and a TTL of 2000 ms", v.reply)
+		}
+		if v.reply.MayDefer {
+			permissionCount++
+		}
+	}
+	if permissionCount != 2 {
+		t.Errorf("%d of 6 replies had MayDefer, expected 2", permissionCount)
+	}
+}
+
+func TestDeferredSampleCountsForItsOwnTimeUnlessItIsStale(t *testing.T) {
+	// Each event is its age and the viewer time that it stands for.
+	for ageMs, expected := range map[uint32][][2]clock.Millis{2000: {{2000, 2000}, {0, 2000}}, 3000: {{3000, 1000}, {0, 3000}}, 9000: {{0, 4000}}} {
+		v := newSteadyViewer(player.Module)
+		v.report(4*clock.Second, func(p *polling.Poll) { p.Deferred, p.DeferredAgeMs = p.Measurement, ageMs })
+		var batches []roletest.Sent[*message.EventBatch]
+		for now := v.now; len(batches) == 0; batches = roletest.Take[*message.EventBatch](v.outboxes[0]) {
+			now += role.TickInterval
+			v.edges[0].Tick(now)
+		}
+		var actual [][2]clock.Millis
+		for data := range slices.Chunk(batches[0].Payload.Events, telemetry.EventSize) {
+			var event telemetry.Event
+			event.Decode(data)
+			actual = append(actual, [2]clock.Millis{clock.Millis(event.Age) * telemetry.EventTimeUnit, clock.Millis(event.Weight) * telemetry.EventTimeUnit})
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("a sample of the age %d ms gave the events %v, expected %v", ageMs, actual, expected)
+		}
 	}
 }

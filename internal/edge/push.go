@@ -169,7 +169,7 @@ func (e *Edge) recordDirective(now clock.Millis, s *session, report *player.Repo
 		extended.push.recordGrant(now, s, directive.Ceiling)
 	}
 	if isGated && directive.Ceiling.Kbps != 0 {
-		e.queueGatePush(&extended.gate, push, e.getSessionInterval(s))
+		e.queueGatePush(&extended.gate, push, max(e.getReportInterval(), clock.Millis(directive.ReportAfterMs)))
 	}
 	// The report of a session that is moving describes the path that it leaves.
 	if path == report.Path && extended.push.grant.Kbps != 0 && !extended.push.mayHaveCrossedMove(now, s, report) {

@@ -60,6 +60,12 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 		return
 	}
 	e.clocks.convertReport(report)
+	if report.IsDeferred {
+		if report.Path != topology.NoPop && hasFreshMeasurement(now, report) {
+			e.forwardMeasurement(now, report, e.dispatcher.ObserveDeferred(now, &s.dispatch, report))
+		}
+		return
+	}
 	if report.Flags&player.Leaving != 0 {
 		e.deleteSession(now, s)
 		return

@@ -86,13 +86,14 @@ export class EdgeConnection {
     if (this.#poll || (!isUrgent && now < this.#reportAt)) {
       return;
     }
-    if (this.#hasUrgentReport) {
+    const hasUrgentReport = this.#hasUrgentReport;
+    if (hasUrgentReport) {
       this.#urgentReportAt = now + MIN_URGENT_INTERVAL_MS;
     }
     this.#hasUrgentReport = false;
     this.#reportAt = now + this.#intervalMs;
     if (this.#socket?.isOpen) {
-      this.#socket.sendReport(this.#reporter.takeReport(), this.#ceilingKbps);
+      this.#socket.sendReport(this.#reporter.takeReport(), this.#ceilingKbps, hasUrgentReport);
     } else if (this.#hasLostSocket) {
       this.#hasLostSocket = false;
       this.#openSocket(true);

@@ -9,6 +9,10 @@ const KEEPALIVE_TIMEOUT_MS = 12000;
 // An edge answers each report that has an error, or a request without a byte for 1 s.
 const TROUBLE_PATTERN = /,ec=|-age="\d{4,}",com\.kiwara-bytes="0"/;
 const TROUBLE_REPLY_TIMEOUT_MS = 1500;
+// A sample can wait for the next report if it has this buffer, and no request of this age, or of the shorter one without a byte.
+const MIN_DEFERRED_BUFFER_MS = 4000;
+const MAX_DEFERRED_REQUEST_AGE_MS = 750;
+const MAX_DEFERRED_WAIT_MS = 400;
 const GOING_AWAY_CODE = 1001;
 // The connection ended without a close frame.
 const ABNORMAL_CLOSURE_CODE = 1006;
@@ -38,6 +42,10 @@ export class EdgeSocket {
   #receiveTimer = 0;
   /** Runs while a report of trouble awaits a directive, and is 0 otherwise. */
   #replyTimer = 0;
+  /** X-MAY-DEFER of the last directive, until the next sample. */
+  #mayDefer = false;
+  /** @type {{takenAt: number, text: string} | undefined} The sample that goes with the next report. */
+  #deferred;
 
   /**
    * @param {string} steeringUrl The newest RELOAD-URI, with the playback token.
@@ -59,15 +67,23 @@ export class EdgeSocket {
   /**
    * @param {{pathway: string, cmcd: string}} report
    * @param {number} ceilingKbps That of the last directive, which may be newer than the state in the socket's URL.
+   * @param {boolean} isUrgent
    */
-  sendReport({pathway, cmcd}, ceilingKbps) {
+  sendReport({pathway, cmcd}, ceilingKbps, isUrgent) {
     const now = performance.now();
+    const text = `${pathway || '-'} ${cmcd}`;
+    const deferredLine = this.#deferred ? `\n${Math.ceil(now - this.#deferred.takenAt)} ${this.#deferred.text}` : '';
+    this.#deferred = this.#mayDefer && !isUrgent && !deferredLine && isDeferrable(cmcd) ? {takenAt: now, text} : undefined;
+    this.#mayDefer = false;
+    if (this.#deferred) {
+      return;
+    }
     const elapsedMs = this.#sequence > 0 ? Math.floor(now - this.#takenAt) : 0;
     const ceilingKey = this.#sequence > 0 ? '' : `,com.kiwara-cl="${ceilingKbps}"`;
     this.#reportNumber++;
     this.#sendTimes.set(this.#reportNumber, now);
     this.#sendTimes.delete(this.#reportNumber - REPORT_HISTORY_LENGTH);
-    this.#socket.send(`${this.#reportNumber} ${this.#sequence} ${elapsedMs} ${pathway || '-'} ${cmcd}${ceilingKey}`);
+    this.#socket.send(`${this.#reportNumber} ${this.#sequence} ${elapsedMs} ${text}${ceilingKey}${deferredLine}`);
     if (this.#sequence > 0 && !this.#replyTimer && TROUBLE_PATTERN.test(cmcd)) {
       this.#replyTimer = window.setTimeout(() => this.#handleFailure(this.#listener.onMissedReply), TROUBLE_REPLY_TIMEOUT_MS);
     }
@@ -103,6 +119,7 @@ export class EdgeSocket {
     }
     this.#sequence = directive['X-SEQUENCE'];
     this.#takenAt = now;
+    this.#mayDefer = Boolean(directive['X-MAY-DEFER']);
     this.#restartReceiveTimer(computeReceiveTimeout(directive, now - sentAt), this.#listener.onTimeout);
     this.#listener.onDirective(directive, sentAt);
   }
@@ -134,4 +151,15 @@ function computeReceiveTimeout(directive, elapsedMs) {
   const remainingMs = (directive['X-GRANT']?.[0].until_ms ?? 0) - elapsedMs;
   const isRenewalAhead = remainingMs > 2 * intervalMs + DEFAULT_DEADLINE_MS;
   return Math.min(isRenewalAhead ? remainingMs - intervalMs : Infinity, KEEPALIVE_TIMEOUT_MS);
+}
+
+/**
+ * Reports whether a sample shows no trouble that an edge should learn at once.
+ * @param {string} cmcd
+ */
+function isDeferrable(cmcd) {
+  const [, bufferMs = 0] = /,sta=p,bl=\((\d+)/.exec(cmcd) ?? [];
+  const [, ageMs = 0, byteCount = 0] = /-age="(\d+)",com\.kiwara-bytes="(\d+)"/.exec(cmcd) ?? [];
+  const maxAgeMs = Number(byteCount) > 0 ? MAX_DEFERRED_REQUEST_AGE_MS : MAX_DEFERRED_WAIT_MS;
+  return Number(bufferMs) >= MIN_DEFERRED_BUFFER_MS && Number(ageMs) < maxAgeMs && !/,ec=|-rs=/.test(cmcd);
 }

@@ -84,6 +84,7 @@ export interface Directive {
   'X-SEQUENCE': number;
   'X-REPORT': number;
   'X-DEADLINE-MS'?: number;
+  'X-MAY-DEFER'?: boolean;
 }
 
 /** What an EdgeConnection needs of its session. */

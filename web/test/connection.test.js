@@ -207,3 +207,28 @@ for (const {fallbacks, pauseMs, expectedCount} of [
     assert.equal(request.transfers.length, expectedCount);
   });
 }
+
+test('a healthy sample that may be deferred goes with the next report, with its age', async (context) => {
+  const {page, socket} = await openSocket(context);
+  await socket.push({'X-SEQUENCE': 1, 'X-MAY-DEFER': true});
+  await page.advance(6000);
+  assert.deepEqual(socket.reports.slice(1).map((/** @type {string} */ report) => report.replace(/ v=2.*/g, '')), ['2 1 4000 alpha\n2000 alpha', '3 1 6000 alpha']);
+});
+
+test('a sample with a request that waits is not deferred', async (context) => {
+  const {page, socket} = await openSocket(context);
+  await socket.push({'X-SEQUENCE': 1, 'X-MAY-DEFER': true});
+  await page.advance(1500);
+  await page.startRequest();
+  await page.advance(500);
+  assert.match(socket.reports.at(-1), /^2 1 2000 alpha .*-age="[45]00"/);
+});
+
+test('trouble sends a deferred sample at once', async (context) => {
+  const {page, socket} = await openSocket(context);
+  await socket.push({'X-SEQUENCE': 1, 'X-MAY-DEFER': true});
+  await page.advance(2100);
+  await page.startRequest();
+  await page.advance(1100);
+  assert.match(socket.reports.at(-1), /^2 1 3[12]00 alpha .*-bytes="0"\n1[12]00 alpha /);
+});

@@ -36,7 +36,7 @@ func TestPackedRecordsKeepEveryFieldOfVersion1(t *testing.T) {
 			ErrorCount: report.ErrorCount, Flags: report.Flags&(directFlags|player.Resuming) | player.NoBucket | player.StepsDown,
 		}
 		directive.Ceiling = keepVersion1Fields(directive.Ceiling)
-		directive.MaxKbps = 0
+		directive.MaxKbps, directive.MayDefer = 0, false
 		var reportRecord [reportSize]byte
 		var directiveRecord [directiveSize]byte
 		var actualReport player.Report

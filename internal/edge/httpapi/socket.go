@@ -82,24 +82,42 @@ func (s *Server) handleSocket(writer http.ResponseWriter, request *http.Request)
 // socketReport is a parsed message of a player.
 type socketReport struct {
 	number, sequence, elapsedMs uint32
-	pathway                     []byte
-	record                      cmcd.Record
+	socketSample
+	// deferred was taken deferredAgeMs earlier, unless that is 0.
+	deferred      socketSample
+	deferredAgeMs uint32
 }
 
-var errMalformedReport = errors.New("a report is NUMBER SEQUENCE ELAPSED PATHWAY CMCD, with a rising NUMBER")
+type socketSample struct {
+	pathway []byte
+	record  cmcd.Record
+}
+
+var errMalformedReport = errors.New("a report is NUMBER SEQUENCE ELAPSED PATHWAY CMCD, with a rising NUMBER, and perhaps a line AGE PATHWAY CMCD")
 
 func (r *socketReport) parse(message []byte) error {
-	for _, target := range [...]*uint32{&r.number, &r.sequence, &r.elapsedMs} {
+	line, deferredLine, _ := bytes.Cut(bytes.TrimSpace(message), []byte("\n"))
+	if err := r.parseLine(line, &r.number, &r.sequence, &r.elapsedMs); err != nil || len(deferredLine) == 0 {
+		return err
+	}
+	err := r.deferred.parseLine(deferredLine, &r.deferredAgeMs)
+	r.deferredAgeMs = max(r.deferredAgeMs, 1)
+	return err
+}
+
+// parseLine stores the fields that precede the sample in numbers.
+func (s *socketSample) parseLine(line []byte, numbers ...*uint32) error {
+	for _, target := range numbers {
 		var field []byte
-		field, message, _ = bytes.Cut(message, []byte(" "))
+		field, line, _ = bytes.Cut(line, []byte(" "))
 		value, err := strconv.ParseUint(string(field), 10, 32)
 		if err != nil {
 			return errMalformedReport
 		}
 		*target = uint32(value)
 	}
-	r.pathway, message, _ = bytes.Cut(message, []byte(" "))
-	r.record.Parse(bytes.TrimSpace(message))
+	s.pathway, line, _ = bytes.Cut(line, []byte(" "))
+	s.record.Parse(bytes.TrimSpace(line))
 	return nil
 }
 
@@ -133,7 +151,7 @@ func (h *loopHandler) convertReport(s *socket, report *socketReport) polling.Pol
 		s.held = *s.getSent(report.sequence)
 		s.source = polling.FromReload
 	}
-	addCount(h.server.metrics.badKeys, report.record.BadKeyCount)
+	addCount(h.server.metrics.badKeys, report.record.BadKeyCount+report.deferred.record.BadKeyCount)
 	c := h.server.getCatalog()
 	poll := polling.Poll{
 		State: s.held, Source: s.source, Pathway: c.findPathway(s.held.Cohort, report.pathway), Route: s.route,
@@ -146,6 +164,10 @@ func (h *loopHandler) convertReport(s *socket, report *socketReport) polling.Pol
 		poll.HeldLimitKbps = channel.Ladder[topology.Ladder(channel.limitsKbps).FindRung(report.record.CeilingKbps)]
 	}
 	poll.Measurement.Path = poll.Pathway
+	if poll.DeferredAgeMs = report.deferredAgeMs; poll.DeferredAgeMs != 0 {
+		poll.Deferred = c.convertRecord(&s.held, &report.deferred.record)
+		poll.Deferred.Path = c.findPathway(s.held.Cohort, report.deferred.pathway)
+	}
 	s.expectsReply = poll.Measurement.ExpectsReply()
 	return poll
 }
@@ -193,6 +215,9 @@ func (h *loopHandler) sendDirective(s *socket, p *polling.Poll) {
 	body = appendMember(body, `,"X-SEQUENCE":`, s.sequence)
 	body = appendMember(body, `,"X-REPORT":`, s.reportNumber)
 	body = appendMember(body, `,"X-DEADLINE-MS":`, p.RepliedAt+player.ReplyTimeout-s.reportedAt)
+	if p.MayDefer {
+		body = append(body, `,"X-MAY-DEFER":true`...)
+	}
 	body = append(body, '}')
 	h.buffer = body
 	s.connection.SendText(h.buffer)

@@ -84,6 +84,18 @@ func TestQueuedSocketReportKeepsItsAge(t *testing.T) {
 	expectEqual(t, "sequence, report and deadline", [3]int{directive.Sequence, directive.Report, int(directive.DeadlineMs)}, [3]int{2, 2, 1000})
 }
 
+func TestDeferredSampleReachesTheCoreFirstWithItsOwnTimeAndPath(t *testing.T) {
+	c := newFixture(t).join().openSocket()
+	c.exchange(interval, "1 0 0 cdn-a bl=3000")
+	_, report := c.exchange(2*interval, "2 1 3900 cdn-a bl=4000\n1950 cdn-b bl=5000,br=600\n")
+	var deferred player.Report
+	c.server.options.Do(func(clock.Millis, Edge) { deferred = c.edge.reports[len(c.edge.reports)-2] })
+	expectEqual(t, "report", formatReport(report), "path:cdn-a buffer_ms:4000")
+	expectEqual(t, "deferred sample", formatReport(deferred), "path:cdn-b bitrate_kbps:600 buffer_ms:5000")
+	expectEqual(t, "IsDeferred", [2]bool{deferred.IsDeferred, report.IsDeferred}, [2]bool{true, false})
+	expectEqual(t, "times", [2]clock.Millis{deferred.MeasuredAt(), report.MeasuredAt()}, [2]clock.Millis{startTime + interval + 1950, startTime + interval + 3900})
+}
+
 func TestSocketReportOfAFailingPathIsAnsweredWithoutNews(t *testing.T) {
 	for _, trouble := range []string{`ec=("request")`, `com.kiwara-age="1000",com.kiwara-bytes="0"`} {
 		c := newFixture(t).join().openSocket()
@@ -116,7 +128,7 @@ func TestPushCountsItsTimesFromTheLastReport(t *testing.T) {
 }
 
 func TestMalformedSocketReportGetsAReason(t *testing.T) {
-	for _, text := range []string{"", "hello", "0 0 0 cdn-a", "1 0 -5 cdn-a"} {
+	for _, text := range []string{"", "hello", "0 0 0 cdn-a", "1 0 -5 cdn-a", "1 0 0 cdn-a bl=1\ncdn-a bl=2"} {
 		c := newFixture(t).join().openSocket()
 		require.NoError(t, wsutil.WriteClientText(c.connection, []byte(text)))
 		_, err := wsutil.ReadServerText(c.connection)

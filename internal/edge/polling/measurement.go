@@ -136,6 +136,12 @@ func (s *Session) takePending(report *player.Report) {
 		m.spanMs = 0
 	}
 	s.audioMeasuredAt = 0
+	m.fillReport(report)
+	*m = Measurement{}
+}
+
+// fillReport copies m into report, whose HeldIssuedAt is set.
+func (m *Measurement) fillReport(report *player.Report) {
 	// A measurement that is older than ElapsedMs can express is stale either way.
 	report.ElapsedMs = int32(min(max(m.At-report.HeldIssuedAt, math.MinInt32), math.MaxInt32))
 	report.SpanMs = m.spanMs
@@ -152,7 +158,6 @@ func (s *Session) takePending(report *player.Report) {
 	report.RequestBytes = m.RequestBytes
 	report.SegmentDownloadMs = uint16(min(m.SegmentDownloadMs, math.MaxUint16))
 	report.SegmentBytes = m.SegmentBytes
-	*m = Measurement{}
 }
 
 // ExpectsReply reports whether m shows a path that fails. A module that gets no directive for such a report leaves its edge.

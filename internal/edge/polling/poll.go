@@ -72,6 +72,9 @@ type Poll struct {
 	// ElapsedMs is the time since a module player took State. It dates the Measurement in place of PollDueAt, because a
 	// module also reports ahead of the TTL.
 	ElapsedMs uint32
+	// Deferred is a sample that a module took DeferredAgeMs before Measurement, unless that is 0.
+	Deferred      Measurement
+	DeferredAgeMs uint32
 	// Flags may have player.Resuming and player.AcceptsPush.
 	Flags player.ReportFlags
 	// MayBeDASH means that the request has no _HLS_pathway. A first request names no protocol.
@@ -107,6 +110,8 @@ type Reply struct {
 	// IsAdmitted is false while a joiner or a resuming player must wait.
 	IsAdmitted bool
 	UsePeer    bool
+	// MayDefer is that of player.Directive.
+	MayDefer bool
 	// IsUndirected means that the edge will not move the session, which is frozen or unsteered.
 	IsUndirected bool
 	// A module may add PaidOverheadKbps to the rate of its bucket until PaidOverheadUntil. HasNewOverhead marks a renewal.
@@ -188,6 +193,9 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	}
 	// A player that had banned the target may follow this reply, when the first admission token has expired.
 	p.isMoveRepeated = p.isMovePending() && h.core.RepeatMove(now, &p.State)
+	if p.DeferredAgeMs != 0 {
+		h.reportDeferred(now, p)
+	}
 	h.decide(now, p, s)
 	h.renewOverhead(now, p, &s.overhead)
 	return Decided
@@ -287,6 +295,15 @@ func (p *Poll) limitHeld(ladder topology.Ladder, grant player.Grant) {
 	}
 }
 
+// reportDeferred gives the core p.Deferred.
+func (h *Handler) reportDeferred(now clock.Millis, p *Poll) {
+	p.Deferred.At = min(p.State.IssuedAt+clock.Millis(p.ElapsedMs), now) - clock.Millis(p.DeferredAgeMs)
+	report := h.startReport(&p.State, p.Deferred.Path)
+	p.Deferred.fillReport(report)
+	report.IsDeferred = true
+	h.core.HandleReports(now, h.report[:], h.directive[:])
+}
+
 // decide gives the core the session's report, and applies the directive to p.
 func (h *Handler) decide(now clock.Millis, p *Poll, s *Session) {
 	path := p.findCurrentPath()
@@ -336,7 +353,7 @@ func (h *Handler) decide(now clock.Millis, p *Poll, s *Session) {
 	p.HasDirective = directive.MoveTo != topology.NoPop || directive.Ceiling.Kbps != 0
 	p.IsAdmitted = directive.MoveTo != topology.NoPop || path != topology.NoPop && p.Flags&player.Resuming == 0
 	p.TTL = max(p.TTL, numeric.RoundUp(clock.Millis(directive.ReportAfterMs), clock.Second))
-	p.UsePeer = directive.RedirectToPeer
+	p.UsePeer, p.MayDefer = directive.RedirectToPeer, directive.MayDefer
 }
 
 // hasGatedPlaylist returns player.HasGatedPlaylist. A player reloads an MPD, which can gain PoPs. A grant that has once covered

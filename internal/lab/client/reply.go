@@ -20,6 +20,7 @@ type Reply struct {
 	CeilingHoldMs int64
 	Grant         []GrantStep
 	IsAdmitted    bool
+	MayDefer      bool
 	Sequence      uint32
 	ReportNumber  uint32
 	DeadlineMs    int64
@@ -65,6 +66,8 @@ func (r *Reply) readMember(s *jsonScanner, name string) {
 		s.readArray(func() { r.Grant = append(r.Grant, readGrantStep(s)) })
 	case "X-ADMITTED":
 		r.IsAdmitted = s.readLiteral() == "true"
+	case "X-MAY-DEFER":
+		r.MayDefer = s.readLiteral() == "true"
 	case "X-SEQUENCE":
 		r.Sequence = uint32(s.readInteger())
 	case "X-REPORT":

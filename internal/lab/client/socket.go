@@ -44,6 +44,10 @@ type Report struct {
 	CMCD    []byte
 	// CeilingKbps is 0, or the X-CEILING-KBPS of a directive that the player took before this socket's first.
 	CeilingKbps int
+	// DeferredPathway and DeferredCMCD are a sample of DeferredAgeMs earlier, unless the first is empty.
+	DeferredAgeMs   int64
+	DeferredPathway string
+	DeferredCMCD    []byte
 }
 
 // OpenSocket upgrades c, by deadline, with the query of /v1/socket. The status 503, as of a full edge, is an error but no invalid reply.
@@ -80,6 +84,10 @@ func (c *Conn) SendReport(report Report) error {
 	frame = append(append(append(frame, report.Pathway...), ' '), report.CMCD...)
 	if report.CeilingKbps != 0 {
 		frame = append(strconv.AppendInt(append(frame, `,com.kiwara-cl="`...), int64(report.CeilingKbps), 10), '"')
+	}
+	if report.DeferredPathway != "" {
+		frame = append(strconv.AppendInt(append(frame, '\n'), report.DeferredAgeMs, 10), ' ')
+		frame = append(append(append(frame, report.DeferredPathway...), ' '), report.DeferredCMCD...)
 	}
 	text := frame[maxHeaderSize:]
 	binary.BigEndian.PutUint32(frame[4:], rand.Uint32())

@@ -185,7 +185,14 @@ func (c *Client) appendActions(actions []func(), batch *plant.Batch) []func() {
 	for index, report := range batch.Reports {
 		address := addresses.Reports[index]
 		v := c.findViewer(report.Session, address)
-		actions = append(actions, func() { v.sendReport(target, address, &report) })
+		if report.IsDeferred {
+			continue
+		}
+		message := &moduleMessage{Report: report}
+		if index > 0 && batch.Reports[index-1].IsDeferred {
+			message.deferred = new(batch.Reports[index-1])
+		}
+		actions = append(actions, func() { v.sendReport(target, address, message) })
 	}
 	for index, join := range batch.Joins {
 		actions = append(actions, c.newJoinAction(target, addresses.Joins[index], &join))

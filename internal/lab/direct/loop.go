@@ -35,9 +35,9 @@ type eventLoop struct {
 	startedAt, expiredAt time.Time
 	// sends holds the messages that the steps have made, in the order of sending.
 	sends []scheduledSend
-	// reply, query and cmcd are reused for each message.
-	reply       client.Reply
-	query, cmcd []byte
+	// reply and the buffers are reused for each message.
+	reply                     client.Reply
+	query, cmcd, deferredCMCD []byte
 }
 
 type scheduledSend struct {

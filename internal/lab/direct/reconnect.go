@@ -56,7 +56,7 @@ func (v *viewer) openSocket(target *edgeTarget, address plant.ReturnAddress, rep
 		}
 		v.client.setDeadline(l, deadline)
 		if v.sentAt.Equal(sentAt) {
-			v.writeReport(l, address, report, 0)
+			v.writeReport(l, address, report, nil, 0)
 		} else {
 			v.client.Enqueue(address.ReportAtOnce)
 		}
@@ -68,11 +68,15 @@ func (v *viewer) endSocket(l *link, err error) {
 	now := time.Now()
 	isTimeout := errors.Is(err, errReplyTimeout)
 	hasDelivered := l.connection != nil && l.connection.HasDelivered()
+	maxGap := v.reportInterval + player.ReplyTimeout.Duration()
+	if l.socket.mayDefer {
+		maxGap += v.reportInterval
+	}
 	switch {
 	case l.socket.isEarly && isTimeout:
 		_ = l.connection.SendPong()
 		v.client.setDeadline(l, now.Add(earlyPongInterval))
-	case (l.socket.isEarly || now.Sub(v.sentAt) > v.reportInterval+player.ReplyTimeout.Duration() && hasDelivered) && !errors.Is(err, client.ErrInvalidReply):
+	case (l.socket.isEarly || now.Sub(v.sentAt) > maxGap && hasDelivered) && !errors.Is(err, client.ErrInvalidReply):
 		// The module is paused, or has not started.
 		v.closeLink(l)
 	case isTimeout && hasDelivered:

@@ -45,7 +45,7 @@ func (c *Client) convertReply(from *edgeTarget, session uint64, reply *client.Re
 	isAdmitted := reply.IsAdmitted || state.Kind != player.Module && state.Path != topology.NoPop
 	poll.State = state
 	poll.Reply = polling.Reply{
-		RepliedAt: max(state.IssuedAt, state.PollDueAt-ttl), TTL: ttl, IsAdmitted: isAdmitted,
+		RepliedAt: max(state.IssuedAt, state.PollDueAt-ttl), TTL: ttl, IsAdmitted: isAdmitted, MayDefer: reply.MayDefer,
 		UsePeer: !strings.HasSuffix(reply.Origin, "//"+from.address),
 	}
 	poll.Pathways, err = c.convertPathways(&state, reply.Pathways)

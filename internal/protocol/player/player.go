@@ -120,11 +120,20 @@ type Report struct {
 	AwaitsPayment bool
 	// LacksGroup is that of playback.State.
 	LacksGroup bool
+	// IsDeferred marks a sample that a module has kept until its next report, which follows this one. It gets an empty directive.
+	IsDeferred bool
 }
 
 // MeasuredAt returns a lower bound of the measurement's time on the clock of the edge that issued the echoed
 // directive. Queueing on the way to the edge does not change it.
 func (r *Report) MeasuredAt() clock.Millis { return r.HeldIssuedAt + clock.Millis(r.ElapsedMs) }
+
+// IsDeferrable reports whether r shows no trouble that an edge should learn at once. web/player/socket.js has the same rule.
+func (r *Report) IsDeferrable() bool {
+	const minBufferMs, maxWaitMs, maxRequestAgeMs = 4000, 400, 750
+	hasSlowRequest := r.Flags&HasRequest != 0 && (r.RequestAgeMs >= maxRequestAgeMs || r.RequestAgeMs >= maxWaitMs && r.RequestBytes == 0)
+	return r.Flags&(HasBuffer|Stalled|Starting|Resuming) == HasBuffer && r.BufferMs >= minBufferMs && r.ErrorCount == 0 && !hasSlowRequest
+}
 
 // Directive is an edge's reply to a report. Its times are on the edge's clock; a player converts them by equating
 // IssuedAt with the time at which it sent the report, so that a delayed reply expires no later.
@@ -142,4 +151,6 @@ type Directive struct {
 	ReportAfterMs uint16
 	// RedirectToPeer tells the player to send its next report to another edge of its region.
 	RedirectToPeer bool
+	// MayDefer lets a module send its next sample together with the one after that, if Report.IsDeferrable.
+	MayDefer bool
 }

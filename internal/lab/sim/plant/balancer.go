@@ -55,6 +55,7 @@ func (p *partition) balanceRequest(index int32) {
 	s, edge := &p.sessions[index], p.drawBalancedEdge()
 	if p.hasConditions && p.clients[index].hasSocket && edge != s.edge {
 		p.clients[index].abortedBeforeStep = max(p.clients[index].abortedBeforeStep, p.step)
+		p.clients[index].stopDeferring()
 	}
 	s.edge = edge
 }
@@ -69,6 +70,9 @@ func (p *partition) leaveEdge(from *sender) {
 	if edges := p.balancer.primaries; s.edge == from.edge && len(p.outgoing) > 1 {
 		next := slices.Index(edges, from.edge) + 1 + p.reportRandom.IntN(max(len(edges)-1, 1))
 		s.edge = p.avoidFailedEdge(edges[next%len(edges)])
+		if p.hasConditions {
+			p.clients[from.viewer].stopDeferring()
+		}
 	}
 }
 

@@ -96,6 +96,7 @@ func (p *partition) reportTrouble(index int32) {
 		return
 	}
 	c := &p.clients[index]
+	c.mayDefer = false
 	if step := max(p.step, c.nextTroubleStep); step < p.sessions[index].reportStep {
 		p.scheduleReport(index, step)
 		c.nextTroubleStep = step + troubleIntervalSteps

@@ -55,16 +55,35 @@ func (p *partition) sendClientMessage(index int32) {
 	case c.hasJoined && p.viewers[index].kind == player.Passive:
 		p.sessions[index].reportStep = -1
 	case p.isCutFromEdges(index):
+		c.stopDeferring()
 		p.resumeWithoutEdge(index)
 	case c.hasSocket:
-		message := transit[player.Report]{sender: p.newSender(index)}
-		p.buildReport(index, &message.body)
-		p.network.reports.schedule(p.drawArrivalStep(&c.uplinkStep), message)
+		p.sendSocketReport(index)
 	case c.hasJoined:
 		p.network.polls.schedule(p.drawArrivalStep(&c.uplinkStep), transit[polling.Poll]{p.newSender(index), p.buildPoll(index)})
 	default:
 		p.network.joins.schedule(p.drawArrivalStep(&c.uplinkStep), transit[polling.Poll]{p.newSender(index), polling.Poll{State: c.state}})
 	}
+}
+
+// sendSocketReport defers the sample of the module at index, or sends it behind a deferred one.
+func (p *partition) sendSocketReport(index int32) {
+	c := &p.clients[index]
+	message := transit[player.Report]{sender: p.newSender(index)}
+	p.buildReport(index, &message.body)
+	isDeferred := c.mayDefer && !c.deferred.IsDeferred && message.body.IsDeferrable()
+	c.mayDefer = false
+	if isDeferred {
+		c.deferred = message.body
+		c.deferred.IsDeferred = true
+		return
+	}
+	step := p.drawArrivalStep(&c.uplinkStep)
+	if c.deferred.IsDeferred {
+		p.network.reports.schedule(step, transit[player.Report]{message.sender, c.deferred})
+		c.deferred.IsDeferred = false
+	}
+	p.network.reports.schedule(step, message)
 }
 
 // deliverRequests puts the messages that reach an edge in this step into its batch.

@@ -176,6 +176,7 @@ func (p *partition) takeDirective(from *sender, directive *player.Directive) {
 	s.takenAtMs = int32(p.now)
 	if directive.Ceiling.Kbps != 0 {
 		if p.hasConditions {
+			p.clients[index].mayDefer = directive.MayDefer && !s.isFlooding
 			p.refillBucket(index)
 		}
 		if p.raises != nil && s.held.Kbps != 0 {
