@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"kiwara.example/steer/internal/admin/minutes"
 	"kiwara.example/steer/internal/storage/datadir"
@@ -83,9 +84,16 @@ func (d Directory) verifyMinute(path string) error {
 
 // copyLogSamples copies any damage too, so that a restore refuses the backup.
 func (d Directory) copyLogSamples(destination Directory) error {
+	if err := d.verifyLogSamplesSize(); err != nil {
+		return err
+	}
 	content, err := durable.ReadFile(d.FileSystem, filepath.Join(d.Path, datadir.LogSamplesFile))
 	if err != nil {
 		return ignoreMissing(err)
+	}
+	size := wrapperspb.Int64(int64(len(content)))
+	if err := durable.WriteMessage(destination.FileSystem, filepath.Join(destination.Path, datadir.LogSamplesSizeFile), size); err != nil {
+		return err
 	}
 	if err := durable.WriteFile(destination.FileSystem, filepath.Join(destination.Path, datadir.LogSamplesFile), content); err != nil {
 		return err
@@ -93,13 +101,28 @@ func (d Directory) copyLogSamples(destination Directory) error {
 	return destination.verifyFrames(datadir.LogSamplesFile)
 }
 
+// verifyLogSamplesSize accepts any size in a data directory, and in a backup of an earlier release.
+func (d Directory) verifyLogSamplesSize() error {
+	var expected wrapperspb.Int64Value
+	if err := durable.ReadMessage(d.FileSystem, filepath.Join(d.Path, datadir.LogSamplesSizeFile), &expected); err != nil {
+		return ignoreMissing(err)
+	}
+	path := filepath.Join(d.Path, datadir.LogSamplesFile)
+	content, err := durable.ReadFile(d.FileSystem, path)
+	if ignoreMissing(err) == nil && int64(len(content)) != expected.Value {
+		return fmt.Errorf("%s: %w: it has %d bytes, and %s expects %d", path, durable.ErrDamaged, len(content), datadir.LogSamplesSizeFile, expected.Value)
+	}
+	return ignoreMissing(err)
+}
+
 // mergeLogSamples returns a file with the log samples of the directories at paths. Without them, a restored ledger could not
 // tell a new line from one that its sums already have.
 func mergeLogSamples(fileSystem vfs.FS, paths []string) ([]byte, error) {
 	var merged [][]byte
 	for _, path := range paths {
-		frames, err := Directory{fileSystem, path}.readFrames(datadir.LogSamplesFile)
-		if err != nil {
+		backup := Directory{fileSystem, path}
+		frames, err := backup.readFrames(datadir.LogSamplesFile)
+		if err = errors.Join(err, backup.verifyLogSamplesSize()); err != nil {
 			return nil, err
 		}
 		merged = append(merged, frames...)

@@ -67,8 +67,37 @@ func TestRestoreRefusesDamagedLogSamplesBeforeItWrites(t *testing.T) {
 		t.Errorf("the backup gives the error %v and the restore %v, expected %v", backupErr, err, durable.ErrDamaged)
 	}
 	require.NoError(t, image.Remove(filepath.Join("/backup", datadir.LogSamplesFile)))
+	require.NoError(t, image.Remove(filepath.Join("/backup", datadir.LogSamplesSizeFile)))
 	_, err := Directory{image, "/data"}.Restore(options)
 	require.NoError(t, err)
+}
+
+func TestShortenedLogSamplesOfABackupAreDamage(t *testing.T) {
+	c := runScenario(t, testScenario, nil)
+	source := listDirectories(c, config.RoleLedger)[0]
+	frame := durable.AppendFrame(nil, &message.LogChanges{Version: 7})
+	content := bytes.Repeat(frame, 2)
+	require.NoError(t, durable.WriteFile(source.FileSystem, filepath.Join(source.Path, datadir.LogSamplesFile), content))
+	options := RestoreOptions{
+		Topology: c.GetTopology(), Self: c.GetTopology().FindNode("ledger-1"), DeploymentID: c.GetDeploymentID(), Now: 1, BackupPaths: []string{"/backup"},
+	}
+	const deleted = -1
+	for _, size := range []int{len(content), len(content) - 1, len(frame), 0, deleted} {
+		backup, path := Directory{disk.New(), "/backup"}, filepath.Join("/backup", datadir.LogSamplesFile)
+		_, err := source.BackUp(backup)
+		require.NoError(t, errors.Join(err, backup.FileSystem.Remove(path)))
+		if size != deleted {
+			require.NoError(t, durable.WriteFile(backup.FileSystem, path, content[:size]))
+		}
+		_, verifyErr := backup.Verify()
+		_, copyErr := backup.BackUp(Directory{disk.New(), "/copy"})
+		_, restoreErr := Directory{backup.FileSystem, "/data"}.Restore(options)
+		for _, err := range []error{verifyErr, copyErr, restoreErr} {
+			if isWhole := size == len(content); isWhole != (err == nil) || !isWhole && !errors.Is(err, durable.ErrDamaged) {
+				t.Errorf("with %d of %d bytes, the error is %v", size, len(content), err)
+			}
+		}
+	}
 }
 
 func TestRestoreKeepsTheLogSamplesOfEveryBackup(t *testing.T) {

@@ -45,6 +45,9 @@ const (
 	LogSamplesFile = "samples.log"
 )
 
+// LogSamplesSizeFile is only in a backup. It has the size of LogSamplesFile, which would look whole if it were cut short.
+const LogSamplesSizeFile = "samples-size.pb"
+
 // The files of these directories of a ledger have the suffix MessageSuffix.
 const (
 	// HistoryDirectory has one message.StatusHistory in each file.
