@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
@@ -27,6 +28,8 @@ const (
 	connectTimeout   = 5 * time.Second
 	minRetryInterval = 50 * time.Millisecond
 	maxRetryInterval = 400 * time.Millisecond
+	// failureReportInterval is the time between two calls of handleFailure while a peer stays unreachable.
+	failureReportInterval = time.Second
 	// warningInterval is the shortest time between two log records about one unreachable peer.
 	warningInterval = time.Minute
 )
@@ -70,8 +73,17 @@ func (s *sender) runConnection(ctx context.Context) {
 	for ctx.Err() == nil && s.transport.secrets.GetTLSVersion() == tlsVersion {
 		if err := s.runStream(ctx, connection, tlsVersion); err != nil {
 			s.handleFailure(ctx, err)
+			waitForReconnection(ctx, connection)
 		}
 	}
+}
+
+// waitForReconnection returns once connection is no longer failing, or after failureReportInterval. gRPC redials by itself, and
+// refuses every stream until it has succeeded.
+func waitForReconnection(ctx context.Context, connection *grpc.ClientConn) {
+	ctx, cancel := context.WithTimeout(ctx, failureReportInterval)
+	defer cancel()
+	connection.WaitForStateChange(ctx, connectivity.TransientFailure)
 }
 
 func (s *sender) createConnection() (*grpc.ClientConn, error) {
@@ -125,6 +137,7 @@ func (s *sender) handleFailure(ctx context.Context, err error) {
 		s.warnAt = now.Add(maxQueueDelay)
 	}
 	s.failedAt = now
+	s.transport.logger.Debug("a stream has failed", "peer", s.peer.Name, "error", err)
 	if ctx.Err() == nil && now.After(s.warnAt) {
 		s.warnAt = now.Add(warningInterval)
 		if status.Code(err) == codes.Unimplemented {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -145,6 +146,29 @@ func TestSenderReconnectsAfterThePeerRestarts(t *testing.T) {
 		f.requireConnection(edge, ledger, "ledger-1")
 		ledger.Close()
 	}
+}
+
+type lineCounter struct{ atomic.Int64 }
+
+func (c *lineCounter) Write(line []byte) (int, error) {
+	c.Add(1)
+	return len(line), nil
+}
+
+func TestSenderOpensFewStreamsToAnUnreachablePeer(t *testing.T) {
+	f := newFixture(t)
+	var lines lineCounter
+	logger := slog.New(slog.NewTextHandler(&lines, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	edge := New(f.openStore(f.topology.FindNode("edge-1").Node), f.topology, logger)
+	t.Cleanup(edge.Close)
+	startedAt := time.Now()
+	edge.Send("ledger-1", newProbe(0))
+	launchertest.WaitUntil(t, "the probe has expired", func() bool { return edge.Counters.DroppedEnvelopes.Load() > 0 })
+	// The other lines are the first failure and the warning.
+	if lineCount, limit := lines.Load(), 2+int64(time.Since(startedAt)/failureReportInterval); lineCount > limit {
+		t.Errorf("the sender has logged %d failures, expected at most %d", lineCount, limit)
+	}
+	f.requireConnection(edge, f.startTransport("ledger-1"), "ledger-1")
 }
 
 func TestBlockedEventsDelayNeitherControlMessagesNorOtherPeers(t *testing.T) {
