@@ -182,6 +182,9 @@ func (r *Routes) addStream(stream *Stream) error {
 		if len(ladder) == 0 || !slices.IsSortedFunc(ladder, func(a, b Track) int { return cmp.Compare(a.Kbps, b.Kbps) }) {
 			return errors.New("each ladder must have renditions in ascending order of kbps")
 		}
+		if len(ladder) > hls.MaxRungCount {
+			return fmt.Errorf("a ladder has %d renditions, expected at most %d", len(ladder), hls.MaxRungCount)
+		}
 		for rung, track := range ladder {
 			if track.Kbps <= 0 || track.BandwidthKbps <= 0 {
 				return fmt.Errorf("rendition %q needs a positive kbps and bandwidth_kbps", track.Segments)

@@ -21,6 +21,8 @@ const (
 	// A file is read every refreshInterval for refreshDuration after a request, so that the next request finds a recent version.
 	refreshInterval = time.Second
 	refreshDuration = 15 * time.Second
+	// entityTagLifetime is the time for which downloads are conditional. The ETag of nginx is the same for two versions of one size and second.
+	entityTagLifetime = time.Second
 )
 
 // remoteFile is a file of the packager, with at most one download at a time.
@@ -32,12 +34,15 @@ type remoteFile struct {
 	// refreshUntil is the time until which timer starts further downloads.
 	refreshUntil time.Time
 	timer        *time.Timer
+	// entityTag is that of the version's content, which was last transferred at transferredAt. Only a download uses them.
+	entityTag     string
+	transferredAt time.Time
 }
 
 // fileVersion is the result of the reads so far.
 type fileVersion struct {
-	// text is from the last successful read, which ended at textAt. err is from the last read, which ended at readAt.
-	text           string
+	// content is from the last successful read, which ended at textAt, or is nil. err is from the last read, which ended at readAt.
+	content        *fileContent
 	err            error
 	textAt, readAt time.Time
 	// awaitedSince is the start of the first download after textAt, or zero.
@@ -84,16 +89,23 @@ func (f *remoteFile) startDownload(source fileSource) {
 		f.version.awaitedSince = time.Now()
 	}
 	f.downloaded = make(chan struct{})
-	go f.runDownload(source)
+	go f.runDownload(source, f.version.content)
 }
 
-func (f *remoteFile) runDownload(source fileSource) {
-	text, err := source.download()
+func (f *remoteFile) runDownload(source fileSource, known *fileContent) {
+	if time.Since(f.transferredAt) >= entityTagLifetime {
+		f.entityTag = ""
+	}
+	content, entityTag, err := source.download(known, f.entityTag)
+	if f.entityTag == "" || content != known {
+		f.transferredAt = time.Now()
+	}
+	f.entityTag = entityTag
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()
 	if err == nil {
-		f.version = fileVersion{text: text, textAt: now}
+		f.version = fileVersion{content: content, textAt: now}
 	}
 	f.version.err, f.version.readAt = err, now
 	close(f.downloaded)
@@ -129,28 +141,41 @@ func (f *remoteFile) read(source fileSource, recentDeadline, deadline time.Time)
 	return f.version
 }
 
-func (s fileSource) download() (string, error) {
-	response, err := s.client.Get(s.url)
+// download returns known, which may be nil, if the file has not changed. An entityTag, that of known, spares the transfer then.
+func (s fileSource) download(known *fileContent, entityTag string) (content *fileContent, newEntityTag string, err error) {
+	request, err := http.NewRequest(http.MethodGet, s.url, nil)
 	if err != nil {
-		return "", err
+		return nil, "", err
+	}
+	if entityTag != "" {
+		request.Header.Set("If-None-Match", entityTag)
+	}
+	response, err := s.client.Do(request)
+	if err != nil {
+		return nil, "", err
 	}
 	defer response.Body.Close()
 	name := response.Request.URL.Redacted()
-	if response.StatusCode == http.StatusNotFound {
-		return "", fmt.Errorf("%w: GET %s: 404", errNotShared, name)
-	} else if response.StatusCode != http.StatusOK {
-		return "", fmt.Errorf("GET %s: %d %s", name, response.StatusCode, http.StatusText(response.StatusCode))
+	switch status := response.StatusCode; {
+	case status == http.StatusNotModified && entityTag != "":
+		return known, entityTag, nil
+	case status == http.StatusNotFound:
+		return nil, "", fmt.Errorf("%w: GET %s: 404", errNotShared, name)
+	case status != http.StatusOK:
+		return nil, "", fmt.Errorf("GET %s: %d %s", name, status, http.StatusText(status))
 	}
-	content, err := io.ReadAll(io.LimitReader(response.Body, manifest.MaxBytes+1))
-	if len(content) > manifest.MaxBytes {
-		return "", fmt.Errorf("%w: %s is larger than %d bytes", errNotShared, name, manifest.MaxBytes)
+	body := takeBuffer()
+	defer buffers.Put(body)
+	if _, err = body.ReadFrom(io.LimitReader(response.Body, manifest.MaxBytes+1)); body.Len() > manifest.MaxBytes {
+		return nil, "", fmt.Errorf("%w: %s is larger than %d bytes", errNotShared, name, manifest.MaxBytes)
 	}
-	text := string(content)
-	if err == nil && s.validate != nil {
-		err = s.validate(text)
+	if content = known; err == nil && (known == nil || known.text != string(body.Bytes())) {
+		if content = (&fileContent{text: body.String()}); s.validate != nil {
+			err = s.validate(content.text)
+		}
 	}
 	if err != nil {
-		return "", fmt.Errorf("GET %s: %w", name, err)
+		return nil, "", fmt.Errorf("GET %s: %w", name, err)
 	}
-	return text, nil
+	return content, response.Header.Get("ETag"), nil
 }

@@ -99,16 +99,16 @@ func (p *packager) buildPlaylistSource(origin, path string) fileSource {
 
 // readUnexpectedFile reads a numbered manifest that may be of an earlier ladder. A viewer can request any number, so nothing is kept, few
 // requests run at once, and a failure is no fault.
-func (p *packager) readUnexpectedFile(source fileSource) (string, error) {
+func (p *packager) readUnexpectedFile(source fileSource) (*fileContent, error) {
 	defer p.unexpectedReadCount.Add(-1)
 	if p.unexpectedReadCount.Add(1) > maxUnexpectedReadCount {
-		return "", errNotInStreamMap
+		return nil, errNotInStreamMap
 	}
-	text, err := source.download()
+	content, _, err := source.download(nil, "")
 	if err != nil {
-		return "", errNotInStreamMap
+		return nil, errNotInStreamMap
 	}
-	return text, nil
+	return content, nil
 }
 
 // validatePlaylist refuses an error page, and a file that the packager has emptied in order to write it.

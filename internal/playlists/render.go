@@ -1,19 +1,17 @@
 package playlists
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/gate"
 	"kiwara.example/steer/internal/gate/hls"
-	"kiwara.example/steer/internal/gate/manifest"
 	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/runtime/clock"
 )
@@ -30,9 +28,6 @@ const (
 	// maxDelayedSegmentCount is the number of new segments that a playlist may omit while it waits for the packager.
 	maxDelayedSegmentCount = 2
 )
-
-// blockingReload is the attribute by which a packager offers to delay a response until its next segment. A shared playlist does not.
-var blockingReload = regexp.MustCompile(`(?m)(^#EXT-X-SERVER-CONTROL:.*)CAN-BLOCK-RELOAD=YES`)
 
 // playlistKey identifies a shared playlist.
 type playlistKey struct {
@@ -57,41 +52,66 @@ type rendering struct {
 	channel     topology.ChannelID
 	startedAt   time.Time
 	lowerByPath map[string]lowerPlaylist
+	// buffer may hold the reply.
+	buffer *bytes.Buffer
 }
 
-func (r *rendering) renderPlaylist() (text string, err error) {
+// replyBody is the concatenation of parts, which other replies may share.
+type replyBody struct {
+	contentType string
+	parts       [][]byte
+}
+
+func newHLSBody(text []byte) replyBody {
+	return replyBody{"application/vnd.apple.mpegurl", [][]byte{text}}
+}
+
+func (b replyBody) countBytes() (byteCount int) {
+	for _, part := range b.parts {
+		byteCount += len(part)
+	}
+	return byteCount
+}
+
+func (r *rendering) renderPlaylist() (body replyBody, err error) {
+	if err := r.capacity.admitRequest(); err != nil {
+		return body, err
+	}
 	var mapPath string
 	if r.playlist, mapPath, err = r.packager.findPlaylist(r.topology.Deployment.SharedPlaylists, r.path, r.getDeadline()); err != nil {
-		return "", err
+		return body, err
 	}
 	var found bool
 	if r.channel, found = r.topology.FindChannel(r.playlist.Channel); !found {
-		return "", fmt.Errorf("%w: the stream map's channel %q is not in the deployment", errNotShared, r.playlist.Channel)
+		return body, fmt.Errorf("%w: the stream map's channel %q is not in the deployment", errNotShared, r.playlist.Channel)
 	}
-	r.prefetchPlaylist(r.findCeilingKbps(r.schedule.Now))
+	if len(r.playlist.Ladder) > 0 {
+		r.prefetchPlaylist(r.playlist.FindRung(r.findCeilingKbps(r.schedule.Now)))
+	}
+	var content *fileContent
 	if r.hasExpectedNumbers() {
 		r.packager.recordStreamMap(r.path, mapPath)
-		text, err = r.readRequestedPlaylist()
+		content, err = r.readRequestedPlaylist()
 	} else {
-		text, err = r.packager.readUnexpectedFile(r.buildSource(r.path))
+		content, err = r.packager.readUnexpectedFile(r.buildSource(r.path))
 	}
 	if err != nil {
-		return "", err
+		return body, err
 	}
-	switch {
-	case !hls.IsPlaylist(text):
-		text, err = r.limitMPD(text)
-	case strings.Contains(text, "#EXT-X-PART-INF:"):
+	switch d := content.openDocument(r.playlist.Stream, r.path); {
+	case !d.isHLS:
+		body, err = r.limitMPD(d)
+	case d.isLowLatency:
 		err = fmt.Errorf("%s is low-latency HLS", r.path)
 	case len(r.playlist.Ladder) > 0:
-		text, err = r.limitMediaPlaylist(text)
+		body, err = r.limitMediaPlaylist(d)
+	default:
+		body = newHLSBody(d.getUnlimitedText())
 	}
-	if errors.Is(err, errReading) {
-		return "", err
-	} else if err != nil {
-		return "", fmt.Errorf("%w: %w", errNotShared, err)
+	if err != nil && !errors.Is(err, errReading) && !errors.Is(err, errOverloaded) {
+		err = fmt.Errorf("%w: %w", errNotShared, err)
 	}
-	return hls.AddHoldBack(blockingReload.ReplaceAllString(text, "${1}CAN-BLOCK-RELOAD=NO"), r.playlist.HoldBackSeconds), nil
+	return body, err
 }
 
 func (r *rendering) getDeadline() time.Time { return r.startedAt.Add(renderTimeout) }
@@ -100,29 +120,24 @@ func (r *rendering) buildSource(path string) fileSource {
 	return r.packager.buildPlaylistSource(r.topology.Deployment.SharedPlaylists.Origin, path)
 }
 
-// readPlaylist normalizes a media playlist.
 func (r *rendering) readPlaylist(path string) fileVersion {
 	source := r.buildSource(path)
-	version := r.packager.files.open(source.url).read(source, r.startedAt.Add(recentTimeout), r.getDeadline())
-	if strings.Contains(version.text, hls.TargetDurationTag) {
-		version.text = r.playlist.NormalizePlaylist(path, version.text)
-	}
-	return version
+	return r.packager.files.open(source.url).read(source, r.startedAt.Add(recentTimeout), r.getDeadline())
 }
 
 // readRequestedPlaylist returns the last good version while that is recent.
-func (r *rendering) readRequestedPlaylist() (string, error) {
+func (r *rendering) readRequestedPlaylist() (*fileContent, error) {
 	version := r.readPlaylist(r.path)
 	switch {
 	case version.isRecent():
-		return version.text, nil
+		return version.content, nil
 	case version.err != nil || len(r.playlist.Ladder) > 1:
-		return "", cmp.Or(version.err, errReading)
+		return nil, cmp.Or(version.err, errReading)
 	case r.playlist.Ladders[0][0].Playlist == "":
 		// A player may not retry its first request, and an MPD lists no URL that must stay.
-		return "", fmt.Errorf("%w: the packager has not answered for %s within %v", errNotShared, r.path, renderTimeout)
+		return nil, fmt.Errorf("%w: the packager has not answered for %s within %v", errNotShared, r.path, renderTimeout)
 	default:
-		return "", errNeedsNoCeiling
+		return nil, errNeedsNoCeiling
 	}
 }
 
@@ -136,21 +151,10 @@ func (r *rendering) hasExpectedNumbers() bool {
 	return !slices.ContainsFunc(r.playlist.Numbers, func(number string) bool { return !slices.Contains(expected, number) })
 }
 
-// findLowerPath returns the playlist that replaces the requested one under ceilingKbps, or "".
-func (r *rendering) findLowerPath(ceilingKbps int64) string {
-	if len(r.playlist.Ladder) == 0 {
-		return ""
-	}
-	if rung := r.playlist.FindRung(ceilingKbps); rung+1 < len(r.playlist.Ladder) {
-		return r.playlist.Ladder[rung].Playlist
-	}
-	return ""
-}
-
-// prefetchPlaylist starts to read the playlist of ceilingKbps, so that a slow packager's delays do not add up.
-func (r *rendering) prefetchPlaylist(ceilingKbps int64) {
-	if path := r.findLowerPath(ceilingKbps); path != "" {
-		source := r.buildSource(path)
+// prefetchPlaylist starts to read the playlist of rung, if that is below the requested one, so that a slow packager's delays do not add up.
+func (r *rendering) prefetchPlaylist(rung int) {
+	if rung+1 < len(r.playlist.Ladder) {
+		source := r.buildSource(r.playlist.Ladder[rung].Playlist)
 		r.packager.files.open(source.url).startRead(source)
 	}
 }
@@ -160,166 +164,215 @@ func (r *rendering) findCeilingKbps(publishedAt clock.Millis) int64 {
 }
 
 // limitMPD applies the present ceiling to the whole timeline, because a representation has one template.
-func (r *rendering) limitMPD(text string) (string, error) {
+func (r *rendering) limitMPD(d *document) (replyBody, error) {
 	if !r.playlist.Substitute {
-		return "", fmt.Errorf("%s is an MPD, whose stream map needs steer manifest --substitute", r.path)
+		return replyBody{}, fmt.Errorf("%s is an MPD, whose stream map needs steer manifest --substitute", r.path)
 	}
-	text, problem, err := manifest.LimitMPD(r.path, text, r.playlist.Stream, r.findCeilingKbps(r.schedule.Now))
-	if problem != nil {
-		r.reportExcess(problem.Error())
+	mpd, err := d.getMPD()
+	if err != nil {
+		return replyBody{}, err
 	}
-	return text, err
+	ceilingKbps := r.findCeilingKbps(r.schedule.Now)
+	limited := d.limitedMPDs.Get(ceilingKbps, func() (limited limitedMPD) {
+		limited.parts, limited.problem = mpd.Limit(r.path, r.playlist.Stream, ceilingKbps)
+		return limited
+	})
+	if limited.problem != nil {
+		r.reportExcess(limited.problem.Error())
+	}
+	return replyBody{"application/dash+xml", limited.parts}, nil
 }
 
 // limitMediaPlaylist lists each segment under the decision that was in effect at its publication.
-func (r *rendering) limitMediaPlaylist(text string) (string, error) {
-	playlist, err := hls.ParseMediaPlaylist(r.path, text)
-	if err != nil || len(playlist.Segments) == 0 {
-		return text, err
-	}
-	index := r.packager.segments.open(r.path)
-	records, err := r.dateSegments(playlist, index)
+func (r *rendering) limitMediaPlaylist(d *document) (body replyBody, err error) {
+	parsed, err := d.getMediaPlaylist()
 	if err != nil {
-		return "", err
+		return body, err
+	} else if len(parsed.Segments) == 0 {
+		return newHLSBody(d.getUnlimitedText()), nil
 	}
-	ceilingsKbps := r.listCeilings(records)
-	minCount := min(len(ceilingsKbps), getMinListedCount(playlist))
-	if ceilingsKbps = r.limitOversizedSegments(playlist, index, records, ceilingsKbps); len(ceilingsKbps) < minCount {
-		return "", errReadingSizes
+	window, err := r.dateSegments(parsed)
+	if err != nil {
+		return body, err
 	}
-	if ceilingsKbps, err = r.readLowerPlaylists(playlist, ceilingsKbps); err != nil {
-		return "", err
+	rungs := r.listRungs(window)
+	minCount := min(len(rungs), getMinListedCount(parsed))
+	if rungs = r.limitOversizedSegments(window, rungs); len(rungs) < minCount {
+		return body, errReadingSizes
 	}
-	if len(ceilingsKbps) < minCount {
-		return "", errReading
+	if rungs, err = r.readLowerPlaylists(parsed, rungs); err != nil {
+		return body, err
 	}
-	if len(ceilingsKbps) < len(playlist.Segments) {
-		playlist.Truncate(len(ceilingsKbps))
+	if len(rungs) < minCount {
+		return body, errReading
 	}
+	playlist := *parsed
+	if len(rungs) < len(playlist.Segments) {
+		playlist.Truncate(len(rungs))
+	}
+	return r.formatPlaylist(&playlist, rungs)
+}
+
+// formatPlaylist lists each segment of playlist from the element of rungs at its index.
+func (r *rendering) formatPlaylist(playlist *hls.MediaPlaylist, rungs []hls.Rung) (replyBody, error) {
+	if err := r.capacity.acquireSlot(r.startedAt.Add(queueTimeout)); err != nil {
+		return replyBody{}, err
+	}
+	defer r.capacity.releaseSlot()
+	spliced := cmp.Or(r.spliceSegments(playlist, slices.Clone(rungs)), playlist.KeepSegments())
+	if sequence, sourcePath, found := spliced.FindLastSegment(); found {
+		r.checkRendition(sourcePath, int(rungs[sequence-playlist.FirstSequence]))
+	}
+	spliced.AddHoldBack(r.playlist.HoldBackSeconds)
+	*r.buffer = *bytes.NewBuffer(spliced.AppendText(r.buffer.AvailableBuffer()))
+	return newHLSBody(r.buffer.Bytes()), nil
+}
+
+// spliceSegments needs a slot. It lends that and the listing to other requests while it waits for the packager.
+func (r *rendering) spliceSegments(playlist *hls.MediaPlaylist, rungs []hls.Rung) *hls.Spliced {
 	listing := r.listings.open(r.playlistKey)
 	listing.Lock()
 	defer listing.Unlock()
-	listing.SetCeilings(playlist, ceilingsKbps)
-	spliced := cmp.Or(listing.Splice(playlist, r.playlist.BuildSources(r.takeLowerPlaylist), r.schedule.Now.Time()), playlist)
-	if count := len(spliced.Segments); count > 0 {
-		r.checkRendition(&spliced.Segments[count-1], ceilingsKbps[spliced.GetEndSequence()-1-playlist.FirstSequence])
-	}
-	return spliced.Format(), nil
+	sources := r.playlist.BuildSources(func(path string) (copied *hls.MediaPlaylist, isOutdated bool) {
+		lower, isRead := r.lowerByPath[path]
+		if !isRead {
+			listing.Unlock()
+			defer listing.Lock()
+			r.capacity.runWithoutSlot(func() { lower = r.readLowerPlaylist(path) })
+		}
+		if lower.playlist != nil {
+			copied = new(*lower.playlist)
+		}
+		return copied, lower.isOutdated
+	})
+	return listing.SpliceRungs(playlist, rungs, sources, r.schedule.Now.Time())
 }
 
 func getMinListedCount(playlist *hls.MediaPlaylist) int {
 	return max(len(playlist.Segments)-maxDelayedSegmentCount, 1)
 }
 
-// checkRendition reports a segment that is listed from a rendition above ceilingKbps.
-func (r *rendering) checkRendition(segment *hls.Segment, ceilingKbps int64) {
-	isSource := func(track gate.Track) bool { return track.Playlist == segment.GetPlaylistPath() }
-	if path := r.findLowerPath(ceilingKbps); path != "" && !slices.ContainsFunc(r.playlist.Ladder[:r.playlist.FindRung(ceilingKbps)+1], isSource) {
-		r.reportExcess(fmt.Sprintf("%s is unreadable, has stopped, or matches neither the dates nor the numbers of %s", path, r.path))
+// checkRendition reports a segment that is listed from sourcePath, if that is above rung.
+func (r *rendering) checkRendition(sourcePath string, rung int) {
+	isSource := func(track gate.Track) bool { return track.Playlist == sourcePath }
+	if ladder := r.playlist.Ladder; rung+1 < len(ladder) && !slices.ContainsFunc(ladder[:rung+1], isSource) {
+		r.reportExcess(fmt.Sprintf("%s is unreadable, has stopped, or matches neither the dates nor the numbers of %s", ladder[rung].Playlist, r.path))
 	}
 }
 
-// dateSegments returns the record of each segment of playlist, which has at least one.
-func (r *rendering) dateSegments(playlist *hls.MediaPlaylist, index *segmentIndex) ([]*segmentRecord, error) {
+// dateSegments returns the window of playlist, which has at least one segment.
+func (r *rendering) dateSegments(playlist *hls.MediaPlaylist) (*segmentWindow, error) {
 	const advice = "correct the packager's clock or shared_playlists.publication_delay"
-	ends := playlist.ListEndTimes()
-	if ends == nil {
+	end, isDated := playlist.FindEndTime()
+	if !isDated {
 		return nil, fmt.Errorf("%s has no EXT-X-PROGRAM-DATE-TIME in the form 2030-01-31T20:00:00.000Z", r.path)
 	}
-	lead := r.getPublicationTime(ends[len(ends)-1]) - r.schedule.Now
+	lead := r.getPublicationTime(end) - r.schedule.Now
 	if lead > maxDateLead {
 		return nil, fmt.Errorf("the newest segment of %s is dated %.1f s ahead; %s", r.path, lead.Seconds(), advice)
 	}
-	records, hasGrown := index.listRecords(playlist, ends, r.schedule.Now.Time().Add(-r.topology.Deployment.SharedPlaylists.PublicationDelay))
+	window, hasGrown := r.packager.segments.open(r.path).openWindow(playlist, r.schedule.Now.Time().Add(-r.topology.Deployment.SharedPlaylists.PublicationDelay))
 	if hasGrown && -lead > maxDateLag && !playlist.HasEnded() {
 		r.reportExcess(fmt.Sprintf("the newest segment of %s is dated %.0f s ago, so each ceiling applies that much later; %s", r.path, -lead.Seconds(), advice))
 	}
-	return records, nil
+	return window, nil
 }
 
 func (r *rendering) getPublicationTime(end time.Time) clock.Millis {
 	return clock.FromTime(end.Add(r.topology.Deployment.SharedPlaylists.PublicationDelay))
 }
 
-// listCeilings returns the ceiling of each of records, up to the first whose decision may be on its way.
-func (r *rendering) listCeilings(records []*segmentRecord) (ceilingsKbps []int64) {
+// listRungs returns the rung of the ceiling of each segment of window, up to the first whose decision may be on its way.
+func (r *rendering) listRungs(window *segmentWindow) []hls.Rung {
 	mayGetDecision := r.schedule.Now < r.schedule.CompleteUntil+group.MaxDecisionWait
-	for _, record := range records {
-		publishedAt := r.getPublicationTime(record.end)
-		if mayGetDecision && publishedAt >= r.schedule.CompleteUntil {
-			break
+	delay := r.getPublicationTime(time.UnixMilli(0))
+	rungs := make([]hls.Rung, len(window.ends))
+	cursor := group.Cursor{History: r.schedule.History}
+	var rung hls.Rung
+	for position, end := range window.ends {
+		if mayGetDecision && end+delay >= r.schedule.CompleteUntil {
+			return rungs[:position]
 		}
-		ceilingsKbps = append(ceilingsKbps, r.findCeilingKbps(publishedAt))
+		if hasMoved := cursor.Seek(end + delay); hasMoved {
+			rung = hls.Rung(r.playlist.FindRung(int64(r.group.SelectKbps(r.topology, r.channel, cursor.GetDecision()))))
+		}
+		rungs[position] = rung
 	}
-	return ceilingsKbps
+	return rungs
 }
 
-// limitOversizedSegments lowers the ceiling of each oversized segment of playlist. Its result ends before the first segment whose size is
+// limitOversizedSegments lowers the rung of each oversized segment of window. Its result ends before the first segment whose size is
 // still being read. The renditions of a segment are oversized together, so it reads only the requested one's.
-func (r *rendering) limitOversizedSegments(playlist *hls.MediaPlaylist, index *segmentIndex, records []*segmentRecord, ceilingsKbps []int64) []int64 {
-	if ladder := r.playlist.Ladder; len(ladder) == 1 || ladder[len(ladder)-1].MeanSegmentBytes == 0 {
-		return ceilingsKbps
+func (r *rendering) limitOversizedSegments(window *segmentWindow, rungs []hls.Rung) []hls.Rung {
+	ladder := r.playlist.Ladder
+	if len(ladder) == 1 || ladder[len(ladder)-1].MeanSegmentBytes == 0 {
+		return rungs
 	}
-	r.prefetchPlaylist(r.playlist.Ladder[len(r.playlist.Ladder)-2].Kbps)
-	isLive := !playlist.HasEnded() && r.schedule.Now-r.getPublicationTime(records[len(records)-1].end) <= maxDateLag
-	sizeReads := r.packager.startSizeReads(r.topology.Deployment.SharedPlaylists.Origin, playlist, index, records, isLive)
+	r.prefetchPlaylist(r.playlist.FindRung(ladder[len(ladder)-2].Kbps))
+	playlist, minCount := window.playlist, getMinListedCount(window.playlist)
+	isLive := !playlist.HasEnded() && r.schedule.Now-r.getPublicationTime(window.records[len(window.records)-1].end) <= maxDateLag
+	knownRungs := window.listKnownRungs(r.findRungBySize)
+	sizeReads := r.packager.startSizeReads(r.topology.Deployment.SharedPlaylists.Origin, window, len(knownRungs), isLive)
 	if r.source != SourceStandby {
-		waitForAll(sizeReads[:getMinListedCount(playlist)], r.getDeadline())
+		waitForAll(sizeReads[:max(0, minCount-len(knownRungs))], r.getDeadline())
 	}
 	waitForAll(sizeReads, r.startedAt.Add(recentTimeout))
-	byteCounts, readCount := listSizes(records, sizeReads)
+	newSizes, readCount := listSizes(window.records[len(knownRungs):], sizeReads)
 	// After the standby, only the packager's playlist is left, which differs in more URLs than one with unknown sizes.
-	if r.source != SourceStandby || readCount >= getMinListedCount(playlist) {
-		ceilingsKbps = ceilingsKbps[:min(len(ceilingsKbps), readCount)]
+	if readCount += len(knownRungs); r.source != SourceStandby || readCount >= minCount {
+		rungs = rungs[:min(len(rungs), readCount)]
 	}
-	for position, kbps := range ceilingsKbps {
-		ceilingsKbps[position] = min(kbps, r.playlist.LimitSegment(byteCounts[position]))
+	for position, rung := range knownRungs[:min(len(rungs), len(knownRungs))] {
+		rungs[position] = min(rungs[position], rung)
 	}
-	return ceilingsKbps
+	for position := len(knownRungs); position < len(rungs); position++ {
+		rungs[position] = min(rungs[position], r.findRungBySize(newSizes[position-len(knownRungs)]))
+	}
+	return rungs
 }
 
-// lowerPlaylist is a result of hls.Sources.Read. isPending means that it is too early to replace the rendition by another.
+func (r *rendering) findRungBySize(byteCount int64) hls.Rung {
+	return hls.Rung(r.playlist.FindRung(r.playlist.LimitSegment(byteCount)))
+}
+
+// lowerPlaylist is a result of hls.Sources.Read, which other requests share. isPending means that it is too early to replace the rendition by another.
 type lowerPlaylist struct {
 	playlist              *hls.MediaPlaylist
 	isOutdated, isPending bool
 }
 
-// readLowerPlaylists reads the playlists of ceilingsKbps. Its result ends before the first segment whose playlist is pending.
-func (r *rendering) readLowerPlaylists(requested *hls.MediaPlaylist, ceilingsKbps []int64) ([]int64, error) {
-	for _, kbps := range slices.Compact(slices.Clone(ceilingsKbps)) {
-		r.prefetchPlaylist(kbps)
+// readLowerPlaylists reads the playlists of rungs. Its result ends before the first segment whose playlist is pending.
+func (r *rendering) readLowerPlaylists(requested *hls.MediaPlaylist, rungs []hls.Rung) ([]hls.Rung, error) {
+	// firstPositions has the first segment of each lower rung in use.
+	var firstPositions []int
+	isUsed := make([]bool, len(r.playlist.Ladder)-1)
+	for position, rung := range rungs {
+		if int(rung) < len(isUsed) && !isUsed[rung] {
+			isUsed[rung], firstPositions = true, append(firstPositions, position)
+			r.prefetchPlaylist(int(rung))
+		}
 	}
 	r.lowerByPath = map[string]lowerPlaylist{}
-	for position, kbps := range ceilingsKbps {
-		path := r.findLowerPath(kbps)
-		if _, isRead := r.lowerByPath[path]; isRead || path == "" {
-			continue
-		}
+	for _, position := range firstPositions {
+		path := r.playlist.Ladder[rungs[position]].Playlist
 		lower := r.readLowerPlaylist(path)
 		if lower.isPending {
-			return ceilingsKbps[:position], nil
+			return rungs[:position], nil
 		}
 		if !lower.isOutdated && lower.playlist != nil && lower.playlist.HasOtherDurations(requested) {
 			return nil, fmt.Errorf("the segments of %s and %s have different durations", r.path, path)
 		}
 		r.lowerByPath[path] = lower
 	}
-	return ceilingsKbps, nil
+	return rungs, nil
 }
 
 func (r *rendering) readLowerPlaylist(path string) lowerPlaylist {
 	version := r.readPlaylist(path)
 	lower := lowerPlaylist{isOutdated: !version.isRecent()}
 	lower.isPending = lower.isOutdated && !version.isFailing()
-	lower.playlist, _ = hls.ParseMediaPlaylist(path, version.text)
-	return lower
-}
-
-// takeLowerPlaylist implements hls.Sources.Read.
-func (r *rendering) takeLowerPlaylist(path string) (playlist *hls.MediaPlaylist, isOutdated bool) {
-	lower, isRead := r.lowerByPath[path]
-	if !isRead {
-		lower = r.readLowerPlaylist(path)
+	if version.content != nil {
+		lower.playlist, _ = version.content.openDocument(r.playlist.Stream, path).getMediaPlaylist()
 	}
-	return lower.playlist, lower.isOutdated
+	return lower
 }

@@ -3,7 +3,6 @@ package playlists
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/gate/hls"
 	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/runtime/pki"
 )
@@ -23,8 +21,8 @@ const (
 	PathPrefix = "/v1/playlists/"
 	// Pattern is the route of Server.ServePlaylist.
 	Pattern = "GET " + PathPrefix + "{pop}/{group}/{path...}"
-	// RetryStatus is the standby's answer while it reads a playlist for the first time. A CDN passes it to the player, which asks
-	// again, because any other error would lead to the packager's playlist.
+	// RetryStatus is the standby's answer while it reads a playlist for the first time, or is overloaded. A CDN passes it to the player,
+	// which asks again, because any other error would lead to the packager's playlist.
 	RetryStatus = http.StatusInsufficientStorage
 	// problemMemory is the time for which DescribeProblem repeats a failure.
 	problemMemory = 30 * time.Second
@@ -43,6 +41,7 @@ type Server struct {
 	requestSchedule func(group.ID, topology.PopID) group.Schedule
 	source          string
 	packager        packager
+	capacity        capacity
 	listings        cache[playlistKey, lockedListing]
 
 	mutex     sync.Mutex
@@ -57,7 +56,8 @@ func NewServer(getTopology func() *topology.Topology, requestSchedule func(group
 	// Otherwise most requests for a DVR window's sizes would need a handshake.
 	transport.MaxIdleConnsPerHost = 2 * maxSizeRequestCount
 	s.packager.client = http.Client{Transport: transport, Timeout: readTimeout}
-	s.packager.oldSizes.slots = make(chan struct{}, maxSizeRequestCount)
+	s.packager.oldSizes.maxWorkerCount = maxSizeRequestCount
+	s.capacity.slots = newSlots()
 	return s
 }
 
@@ -81,17 +81,21 @@ func (s *Server) ServePlaylist(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, "this edge lacks the group's decisions; try another", http.StatusServiceUnavailable)
 		return
 	}
-	text, err := r.renderPlaylist()
+	r.buffer = takeBuffer()
+	defer buffers.Put(r.buffer)
+	body, err := r.renderPlaylist()
+	if err == nil {
+		err = s.capacity.reserveBytes(body.countBytes())
+	}
 	if err != nil {
 		s.refuseRequest(writer, err)
 		return
 	}
+	defer s.capacity.releaseBytes(body.countBytes())
 	header := writer.Header()
 	header.Set(SourceHeader, s.source)
-	header.Set("Content-Type", "application/dash+xml")
-	if hls.IsPlaylist(text) {
-		header.Set("Content-Type", "application/vnd.apple.mpegurl")
-	}
+	header.Set("Content-Type", body.contentType)
+	header.Set("Content-Length", strconv.Itoa(body.countBytes()))
 	// nginx collapses the requests for an expired entry only if it may serve that entry stale. It also counts whole seconds, so
 	// max-age=1 lasts up to 2 s. An absolute expiry avoids that, and must be on the cache's own clock.
 	header.Set("Cache-Control", "max-age=1, stale-while-revalidate=2")
@@ -99,10 +103,16 @@ func (s *Server) ServePlaylist(writer http.ResponseWriter, request *http.Request
 	if seconds, err := strconv.ParseUint(secondsText, 10, 63); err == nil {
 		header.Set("X-Accel-Expires", fmt.Sprint("@", seconds))
 	}
-	_, _ = io.WriteString(writer, text)
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(sendTimeout))
+	for _, part := range body.parts {
+		_, _ = writer.Write(part)
+	}
 }
 
 func (s *Server) refuseRequest(writer http.ResponseWriter, err error) {
+	if errors.Is(err, errOverloaded) {
+		s.capacity.refusalCount.Add(1)
+	}
 	if !errors.Is(err, errNotInStreamMap) && !errors.Is(err, errNeedsNoCeiling) {
 		s.recordProblem("serves no shared playlist, so the CDN takes it from its next origin: " + err.Error())
 	}
@@ -112,7 +122,7 @@ func (s *Server) refuseRequest(writer http.ResponseWriter, err error) {
 	switch {
 	case isNetworkErr && networkErr.Op == "dial":
 		status = http.StatusBadGateway
-	case errors.Is(err, errReading) && s.source == SourceStandby:
+	case (errors.Is(err, errReading) || errors.Is(err, errOverloaded)) && s.source == SourceStandby:
 		status = RetryStatus
 	case errors.Is(err, errReadingSizes):
 		status = http.StatusServiceUnavailable
@@ -121,6 +131,9 @@ func (s *Server) refuseRequest(writer http.ResponseWriter, err error) {
 	}
 	http.Error(writer, err.Error(), status)
 }
+
+// CountOverloadRefusals returns the number of requests that were refused for want of processors or memory.
+func (s *Server) CountOverloadRefusals() uint64 { return s.capacity.refusalCount.Load() }
 
 // reportExcess follows a playlist that is served although it may exceed its ceiling.
 func (s *Server) reportExcess(cause string) {

@@ -34,10 +34,11 @@ func getPublicationTime(segment int) clock.Millis { return start + 2000*clock.Mi
 
 // fixture is a packager with the renditions low and high, and an edge's server.
 type fixture struct {
-	t        *testing.T
+	t        testing.TB
 	topology *topology.Topology
-	// files maps a path to its content.
+	// files maps a path to its content. fallback serves the other paths, and may be nil.
 	files     sync.Map
+	fallback  http.Handler
 	readCount atomic.Int64
 	// delay is the time.Duration that each response takes.
 	delay    atomic.Int64
@@ -55,6 +56,8 @@ func (f *fixture) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		handler(writer, request)
 	} else if found {
 		fmt.Fprint(writer, content)
+	} else if f.fallback != nil {
+		f.fallback.ServeHTTP(writer, request)
 	} else {
 		http.NotFound(writer, request)
 	}
@@ -75,7 +78,7 @@ func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, schedule: group.Schedule{Now: start + clock.Hour, CompleteUntil: 1}}
 	deployment := roletest.NewDeployment()
 	deployment.Providers[0].SharedPlaylists = true

@@ -67,6 +67,8 @@ type Standby struct {
 	statePath string
 	logger    *slog.Logger
 	server    *Server
+	// refusalCount belongs to checkRefusals.
+	refusalCount uint64
 
 	mutex sync.Mutex
 	// logs is indexed by ShardID.
@@ -122,6 +124,7 @@ func (s *Standby) Run(ctx context.Context, client *http.Client, edgeURLs []strin
 			s.repeatTask(ctx, pollInterval, "read the decisions of "+edgeURL, func() error { return s.pollEdge(ctx, client, edgeURL) })
 		})
 	}
+	tasks.Go(func() { s.repeatTask(ctx, storeInterval, "serve every request", s.checkRefusals) })
 	s.repeatTask(ctx, storeInterval, "store the decisions", s.storeDecisions)
 	tasks.Wait()
 }
@@ -142,6 +145,15 @@ func (s *Standby) repeatTask(ctx context.Context, interval time.Duration, name s
 			s.logger.Info("task works again", "task", name)
 		}
 	}
+}
+
+// checkRefusals returns an error if the server has been overloaded since the previous call.
+func (s *Standby) checkRefusals() error {
+	previous := s.refusalCount
+	if s.refusalCount = s.server.CountOverloadRefusals(); s.refusalCount > previous {
+		return fmt.Errorf("%w, and has refused %d requests since its start", errOverloaded, s.refusalCount)
+	}
+	return nil
 }
 
 // RequestDecisions calls DecisionsPath. known has a sequence for each shard, and settingsDigest may be "".

@@ -23,7 +23,9 @@ func (s *service) mountPlaylists() {
 		return schedule
 	})
 	requestCount := prometheus.NewCounter(prometheus.CounterOpts{Name: "steer_playlist_requests_total", Help: "Requests of CDNs for shared playlists."})
-	h.Registry.MustRegister(requestCount)
+	h.Registry.MustRegister(requestCount, prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "steer_playlist_refusals_total", Help: "Requests for shared playlists that an overload sent to the standby."},
+		func() float64 { return float64(s.playlists.CountOverloadRefusals()) }))
 	h.Public.Handle(playlists.Pattern, h.Secrets.RequireProviderToken(func(writer http.ResponseWriter, request *http.Request, scope pki.Scope) {
 		requestCount.Inc()
 		s.playlists.ServePlaylist(writer, request, scope)

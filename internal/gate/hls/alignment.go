@@ -2,14 +2,17 @@ package hls
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sort"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+	"weak"
+
+	"kiwara.example/steer/internal/base/memo"
 )
 
 // maxPublicationLag is the number of segments by which two playlists with equal numbering may differ without an overlap.
@@ -27,39 +30,89 @@ const (
 // dateLayouts are the forms of EXT-X-PROGRAM-DATE-TIME. ffmpeg writes the second, and one without a zone is in UTC.
 var dateLayouts = []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04:05"}
 
-// datedSegment has the Unix times in seconds at which a segment starts and ends.
+// datedSegment has the Unix times in seconds at which the segment at index starts and ends.
 type datedSegment struct {
-	sequence   int64
+	index      int
 	start, end float64
 }
 
 func (s datedSegment) contains(instant float64) bool { return s.start <= instant && instant < s.end }
 
-// listDatedSegments returns the segments from the first that has a date. After a discontinuity, dates can go back or repeat.
-func (p *MediaPlaylist) listDatedSegments() (dated []datedSegment) {
-	next := math.NaN()
-	for index, segment := range p.Segments {
+// dateIndex has the dates of a parsed playlist, which are read at their first use. All copies of the playlist share it.
+type dateIndex struct {
+	segments []Segment
+	once     sync.Once
+	// dated has the segments from the first that has a date. After a discontinuity, dates can go back or repeat.
+	dated []datedSegment
+	// byStart is dated in the order of start. maxEnds has the latest end of each of its prefixes.
+	byStart []datedSegment
+	maxEnds []float64
+	// alignments has those of other playlists with this one.
+	alignments memo.Map[alignmentKey, Alignment]
+}
+
+// alignmentKey has all that a dated alignment depends on, beside the playlist that keeps it.
+type alignmentKey struct {
+	dates                           weak.Pointer[dateIndex]
+	segmentCount, otherSegmentCount int
+	numberingOffset                 int64
+}
+
+func (x *dateIndex) readDates() {
+	x.dated = make([]datedSegment, 0, len(x.segments))
+	next, layoutIndex := math.NaN(), 0
+	for index := range x.segments {
 		var seconds float64
-		for _, line := range segment.Tags {
-			switch name, value, _ := strings.Cut(line, ":"); name {
-			case "#EXTINF":
+		for line := range x.segments[index].VisitTags() {
+			if value, found := strings.CutPrefix(line, "#EXTINF:"); found {
 				value, _, _ = strings.Cut(value, ",")
 				seconds, _ = strconv.ParseFloat(value, 64)
-			case "#EXT-X-PROGRAM-DATE-TIME":
-				for _, layout := range dateLayouts {
-					if date, err := time.Parse(layout, value); err == nil {
+			} else if value, found := strings.CutPrefix(line, dateTag); found {
+				// The previous date's layout comes first, since a failure takes longer than a success.
+				for range dateLayouts {
+					if date, err := time.Parse(dateLayouts[layoutIndex], value); err == nil {
 						next = float64(date.UnixMilli()) / 1000
 						break
 					}
+					layoutIndex = (layoutIndex + 1) % len(dateLayouts)
 				}
 			}
 		}
 		if !math.IsNaN(next) {
-			dated = append(dated, datedSegment{sequence: p.FirstSequence + int64(index), start: next, end: next + seconds})
+			x.dated = append(x.dated, datedSegment{index: index, start: next, end: next + seconds})
 			next += seconds
 		}
 	}
-	return dated
+	compareStarts := func(a, b datedSegment) int { return cmp.Compare(a.start, b.start) }
+	if x.byStart = x.dated; !slices.IsSortedFunc(x.dated, compareStarts) {
+		x.byStart = slices.SortedStableFunc(slices.Values(x.dated), compareStarts)
+	}
+	x.maxEnds = make([]float64, len(x.byStart))
+	maxEnd := math.Inf(-1)
+	for position, segment := range x.byStart {
+		maxEnd = max(maxEnd, segment.end)
+		x.maxEnds[position] = maxEnd
+	}
+}
+
+// listDatedSegments returns those of the segments that p has not truncated.
+func (p *MediaPlaylist) listDatedSegments() []datedSegment {
+	p.dates.once.Do(p.dates.readDates)
+	dated := p.dates.dated
+	return dated[:sort.Search(len(dated), func(position int) bool { return dated[position].index >= len(p.Segments) })]
+}
+
+func convertSeconds(seconds float64) time.Time {
+	return time.UnixMilli(int64(math.Round(1000 * seconds)))
+}
+
+// FindEndTime returns the last element of ListEndTimes.
+func (p *MediaPlaylist) FindEndTime() (end time.Time, found bool) {
+	dated := p.listDatedSegments()
+	if len(dated) == 0 {
+		return time.Time{}, false
+	}
+	return convertSeconds(dated[len(dated)-1].end), true
 }
 
 // ListEndTimes returns the time at which each segment ends, or nil if none has a date.
@@ -68,12 +121,11 @@ func (p *MediaPlaylist) ListEndTimes() []time.Time {
 	if len(dated) == 0 {
 		return nil
 	}
-	convertSeconds := func(seconds float64) time.Time { return time.UnixMilli(int64(math.Round(1000 * seconds))) }
 	ends := make([]time.Time, len(p.Segments)-len(dated), len(p.Segments))
 	end := dated[0].start
 	for index := range slices.Backward(ends) {
 		ends[index] = convertSeconds(end)
-		end -= SumDurations(strings.Join(p.Segments[index].Tags, "\n"), math.Inf(1))
+		end -= SumDurations(p.Segments[index].text, math.Inf(1))
 	}
 	for _, segment := range dated {
 		ends = append(ends, convertSeconds(segment.end))
@@ -89,37 +141,48 @@ type Alignment struct {
 	IsDated bool
 }
 
-// matchDates counts, by offset, the segments of p that have the time of one of other. newestOffsets are those of the last such segment.
-func (p *MediaPlaylist) matchDates(other *MediaPlaylist) (matchCounts map[int64]int, newestOffsets []int64) {
-	others := other.listDatedSegments()
-	slices.SortStableFunc(others, func(a, b datedSegment) int { return cmp.Compare(a.start, b.start) })
-	matchCounts = map[int64]int{}
-	for _, segment := range p.listDatedSegments() {
-		middle, tolerance := (segment.start+segment.end)/2, (segment.end-segment.start)/4
-		end := sort.Search(len(others), func(index int) bool { return others[index].start > middle+tolerance })
-		var offsets []int64
-		for _, match := range others[max(0, end-maxDateRepeatCount):end] {
-			if match.contains(middle) {
-				matchCounts[match.sequence-segment.sequence]++
-			}
-			if match.end > middle-tolerance {
-				offsets = append(offsets, match.sequence-segment.sequence)
-			}
+// visitMatches calls visit for the segments of other that may be near the middle of segment, which is one of p. offset is the difference
+// of their numbers. isNear means that the match ends at most a quarter of segment before that middle.
+func (p *MediaPlaylist) visitMatches(segment datedSegment, other *MediaPlaylist, visit func(offset int64, containsMiddle, isNear bool)) {
+	other.dates.once.Do(other.dates.readDates)
+	others := other.dates.byStart
+	middle, tolerance := (segment.start+segment.end)/2, (segment.end-segment.start)/4
+	position := sort.Search(len(others), func(position int) bool { return others[position].start > middle+tolerance }) - 1
+	for count := 0; position >= 0 && count < maxDateRepeatCount; position-- {
+		if other.dates.maxEnds[position] <= min(middle, middle-tolerance) {
+			return
 		}
-		if offsets != nil {
-			newestOffsets = offsets
+		if match := others[position]; match.index < len(other.Segments) {
+			count++
+			visit(other.FirstSequence-p.FirstSequence+int64(match.index-segment.index), match.contains(middle), match.end > middle-tolerance)
 		}
 	}
-	return matchCounts, newestOffsets
+}
+
+// alignByDates returns the offset under which most segments of p have the time of one of other, or the zero value if none has.
+func (p *MediaPlaylist) alignByDates(other *MediaPlaylist) Alignment {
+	matchCounts := map[int64]int{}
+	for _, segment := range p.listDatedSegments() {
+		p.visitMatches(segment, other, func(offset int64, containsMiddle, _ bool) {
+			if containsMiddle {
+				matchCounts[offset]++
+			}
+		})
+	}
+	if len(matchCounts) == 0 {
+		return Alignment{}
+	}
+	return Alignment{IsDated: true, Offset: slices.MaxFunc(slices.Collect(maps.Keys(matchCounts)), func(a, b int64) int {
+		return cmp.Or(matchCounts[a]-matchCounts[b], cmp.Compare(max(b, -b), max(a, -a)), cmp.Compare(a, b))
+	})}
 }
 
 // FindAlignment returns that of p with other, unless neither dates nor numbers relate the two. If dates repeat, it has the
 // offset under which most segments match.
 func (p *MediaPlaylist) FindAlignment(other *MediaPlaylist) (alignment Alignment, found bool) {
-	if matchCounts, _ := p.matchDates(other); len(matchCounts) > 0 {
-		return Alignment{IsDated: true, Offset: slices.MaxFunc(slices.Collect(maps.Keys(matchCounts)), func(a, b int64) int {
-			return cmp.Or(matchCounts[a]-matchCounts[b], cmp.Compare(max(b, -b), max(a, -a)), cmp.Compare(a, b))
-		})}, true
+	key := alignmentKey{weak.Make(p.dates), len(p.Segments), len(other.Segments), other.FirstSequence - p.FirstSequence}
+	if alignment = other.dates.alignments.Get(key, func() Alignment { return p.alignByDates(other) }); alignment.IsDated {
+		return alignment, true
 	}
 	lag := p.GetEndSequence() - other.GetEndSequence()
 	overlaps := max(p.FirstSequence, other.FirstSequence) <= min(p.GetEndSequence(), other.GetEndSequence())
@@ -133,8 +196,16 @@ func (p *MediaPlaylist) HasOtherDates(other *MediaPlaylist) bool {
 		// A segment that other does not have yet may repeat an earlier date.
 		shared.Segments = p.Segments[:min(count, int64(len(p.Segments)))]
 	}
-	_, offsets := shared.matchDates(other)
-	return offsets != nil && !slices.Contains(offsets, 0)
+	for _, segment := range slices.Backward(shared.listDatedSegments()) {
+		var hasMatch, hasOwnNumber bool
+		p.visitMatches(segment, other, func(offset int64, _, isNear bool) {
+			hasMatch, hasOwnNumber = hasMatch || isNear, hasOwnNumber || isNear && offset == 0
+		})
+		if hasMatch {
+			return !hasOwnNumber
+		}
+	}
+	return false
 }
 
 // HasOtherDurations reports whether p divides its newest media into other segments than other does, so that none can replace another.
@@ -152,42 +223,15 @@ func (p *MediaPlaylist) HasOtherDurations(other *MediaPlaylist) bool {
 	return differentCount > max(1, comparedCount/2)
 }
 
-// listNewestDatedSegments returns the last comparedSegmentCount elements of listDatedSegments, without their sequence numbers.
 func (p *MediaPlaylist) listNewestDatedSegments() []datedSegment {
-	first := max(0, len(p.Segments)-comparedSegmentCount)
-	for first > 0 && !slices.ContainsFunc(p.Segments[first].Tags, isDate) {
-		first--
-	}
-	dated := (&MediaPlaylist{Segments: p.Segments[first:]}).listDatedSegments()
+	dated := p.listDatedSegments()
 	return dated[max(0, len(dated)-comparedSegmentCount):]
 }
 
-func isDate(line string) bool { return strings.HasPrefix(line, "#EXT-X-PROGRAM-DATE-TIME:") }
-
-// ReplaceWith replaces s by another rendition's segment. It keeps its own date ranges, and its date if other has none: a
-// packager may write one only for the first segment of a playlist.
-func (s *Segment) ReplaceWith(other Segment) {
-	keepsDate := !slices.ContainsFunc(other.Tags, isDate)
-	ownTags := slices.DeleteFunc(slices.Clone(s.Tags), func(line string) bool { return !isDateRange(line) && (!keepsDate || !isDate(line)) })
-	*s = other
-	s.Tags = slices.Concat(ownTags, slices.DeleteFunc(slices.Clone(other.Tags), isDateRange))
-}
-
-// AlignWith adds offset to the media sequence numbers of p, so that each is that of the same instant in other.
-func (p *MediaPlaylist) AlignWith(other *MediaPlaylist, offset int64) {
-	if offset == 0 {
-		return
+// alignWith adds offset to the media sequence numbers of p, so that each is that of the same instant in other.
+func (p *MediaPlaylist) alignWith(other *MediaPlaylist, offset int64) {
+	if offset != 0 {
+		p.FirstSequence, p.sequenceOffset = p.FirstSequence+offset, p.sequenceOffset+offset
+		p.discontinuitySequence = other.discontinuitySequence
 	}
-	for index := range p.Segments {
-		keys := slices.Clone(p.Segments[index].Keys)
-		for position, key := range keys {
-			// The media sequence number is the default initialization vector.
-			if ParseTag(key).GetValue("IV") == "" {
-				keys[position] = fmt.Sprintf("%s,IV=0x%032X", key, p.FirstSequence+int64(index))
-			}
-		}
-		p.Segments[index].Keys = keys
-	}
-	p.FirstSequence += offset
-	p.discontinuitySequence = other.discontinuitySequence
 }

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -60,6 +61,11 @@ type lowerRendition struct {
 	hasStopped bool
 	// isOutdated means that playlist is an earlier version, which supplies only the segments that were listed from it.
 	isOutdated bool
+	// listedEnd replaces the entry of Listing.EndSequenceByPath during a splice.
+	listedEnd int64
+	// If hasGapRange is set, isInGap applies to the splice's remaining segments before gapRangeEnd.
+	hasGapRange, isInGap bool
+	gapRangeEnd          int64
 }
 
 type ceilingSwitch struct{ FirstSequence, CeilingKbps int64 }
@@ -72,15 +78,6 @@ func (l *Listing) Extend(playlist *MediaPlaylist, ceilingKbps, advisedKbps, advi
 		l.listUntil(end-advisedCount, ceilingKbps)
 	}
 	l.listUntil(end, advisedKbps)
-}
-
-// SetCeilings lists each segment of playlist under the element of ceilingsKbps at its index, whatever it was listed under before.
-func (l *Listing) SetCeilings(playlist *MediaPlaylist, ceilingsKbps []int64) {
-	l.slideWindow(playlist)
-	l.Switches, l.NextSequence = nil, playlist.FirstSequence
-	for index, kbps := range ceilingsKbps {
-		l.listUntil(playlist.FirstSequence+int64(index)+1, kbps)
-	}
 }
 
 // slideWindow forgets what applies only to segments long before those of playlist.
@@ -111,74 +108,9 @@ type Sources struct {
 	FindRung func(ceilingKbps int64) int
 	// IsExempt reports whether a segment needs no replacement. It may be nil.
 	IsExempt func(Segment) bool
-	// Read returns the normalized playlist at path, which Splice modifies. If that is unreadable, it returns the last
-	// readable version with isOutdated, or nil.
+	// Read returns the normalized playlist at path, which Splice modifies except for the elements of its Segments. If that is unreadable, it
+	// returns the last readable version with isOutdated, or nil.
 	Read func(path string) (playlist *MediaPlaylist, isOutdated bool)
-}
-
-// Splice replaces each segment of playlist that Extend listed under a lower ceiling with that ceiling's segment. It
-// returns nil if playlist applies unchanged, as it does if nothing says which segments of the renditions are the same.
-func (l *Listing) Splice(playlist *MediaPlaylist, sources Sources, now time.Time) *MediaPlaylist {
-	spliced := *playlist
-	spliced.Segments = slices.Clone(playlist.Segments)
-	switches := slices.Clone(l.Switches)
-	renditions := map[int]*lowerRendition{}
-	for index := range playlist.Segments {
-		sequence := playlist.FirstSequence + int64(index)
-		for len(switches) > 1 && switches[1].FirstSequence <= sequence {
-			switches = switches[1:]
-		}
-		var lower *MediaPlaylist
-		rungs := listSourceRungs(sources.FindRung(switches[0].CeilingKbps), len(sources.Paths))
-		if len(rungs) > 0 && sources.IsExempt != nil && sources.IsExempt(playlist.Segments[index]) {
-			continue
-		}
-		for _, rung := range rungs {
-			if renditions[rung] == nil {
-				renditions[rung] = l.readLowerRendition(sources, rung, playlist, now)
-			}
-			if renditions[rung] == nil {
-				return nil
-			}
-			if !l.skipSegment(renditions[rung], sequence) {
-				lower = renditions[rung].playlist
-				break
-			}
-		}
-		if lower == nil {
-			continue
-		}
-		if sequence >= lower.GetEndSequence() {
-			// The packager has yet to publish the lower rendition's segment.
-			spliced.Truncate(index)
-			break
-		}
-		if sequence >= lower.FirstSequence {
-			spliced.Segments[index].ReplaceWith(lower.Segments[sequence-lower.FirstSequence])
-		}
-	}
-	if len(renditions) == 0 {
-		return nil
-	}
-	for _, lower := range renditions {
-		if lower.playlist != nil {
-			spliced.AdvanceWindow(lower.playlist)
-		}
-	}
-	return &spliced
-}
-
-// listSourceRungs returns the rungs whose segments may replace those of requestedRung, in order of preference: from
-// ceilingRung down, and then up.
-func listSourceRungs(ceilingRung, requestedRung int) (rungs []int) {
-	if ceilingRung >= requestedRung {
-		return nil
-	}
-	for rung := range requestedRung {
-		rungs = append(rungs, rung)
-	}
-	slices.Reverse(rungs[:ceilingRung+1])
-	return rungs
 }
 
 // readLowerRendition reads the playlist of rung. That has stopped if it is unreadable, has ended, has lost its alignment, or
@@ -224,20 +156,17 @@ func (l *Listing) recordLag(path string, endSequence int64, now time.Time) time.
 // later playlist, even after the encoder of lower has resumed. A segment that was listed from lower is skipped only if no
 // version of that playlist is left.
 func (l *Listing) skipSegment(lower *lowerRendition, sequence int64) bool {
-	isSkipped := slices.ContainsFunc(l.Gaps, func(gap playlistGap) bool {
-		return gap.Path == lower.path && gap.FirstSequence <= sequence && sequence < gap.EndSequence
-	})
+	if !lower.hasGapRange || sequence >= lower.gapRangeEnd {
+		l.findGapRange(lower, sequence)
+	}
 	switch playlist := lower.playlist; {
-	case isSkipped:
+	case lower.isInGap:
 		return true
-	case sequence < l.EndSequenceByPath[lower.path]:
+	case sequence < lower.listedEnd:
 		return playlist == nil || playlist.hasGapAt(sequence)
 	case playlist == nil || lower.isOutdated || playlist.hasGapAt(sequence):
 	case sequence < playlist.GetEndSequence():
-		if l.EndSequenceByPath == nil {
-			l.EndSequenceByPath = map[string]int64{}
-		}
-		l.EndSequenceByPath[lower.path] = sequence + 1
+		lower.listedEnd = sequence + 1
 		return false
 	case !lower.hasStopped:
 		return false
@@ -250,8 +179,23 @@ func (l *Listing) skipSegment(lower *lowerRendition, sequence int64) bool {
 	return true
 }
 
+// findGapRange finds the range of segments from sequence on that are all in a gap of lower, or all in none.
+func (l *Listing) findGapRange(lower *lowerRendition, sequence int64) {
+	lower.hasGapRange, lower.isInGap, lower.gapRangeEnd = true, false, math.MaxInt64
+	for _, gap := range l.Gaps {
+		switch {
+		case gap.EndSequence <= sequence || gap.Path != lower.path:
+		case gap.FirstSequence <= sequence:
+			lower.isInGap, lower.gapRangeEnd = true, gap.EndSequence
+			return
+		default:
+			lower.gapRangeEnd = min(lower.gapRangeEnd, gap.FirstSequence)
+		}
+	}
+}
+
 func (p *MediaPlaylist) hasGapAt(sequence int64) bool {
-	return sequence >= p.FirstSequence && sequence < p.GetEndSequence() && p.Segments[sequence-p.FirstSequence].IsGap()
+	return p.kinds&kindGap != 0 && sequence >= p.FirstSequence && sequence < p.GetEndSequence() && p.Segments[sequence-p.FirstSequence].IsGap()
 }
 
 // AlignPlaylist gives lower the numbering of requested, and reports whether its new segments can be used. After a restart of
@@ -278,7 +222,7 @@ func (l *Listing) AlignPlaylist(lower, requested *MediaPlaylist) bool {
 		l.Sources = map[string]playlistSource{}
 	}
 	l.Sources[lower.Path] = source
-	lower.AlignWith(requested, source.Offset)
+	lower.alignWith(requested, source.Offset)
 	if !source.IsRenumbered && (!source.IsDated || !lower.HasOtherDates(requested)) {
 		return true
 	}

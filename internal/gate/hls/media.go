@@ -2,13 +2,16 @@ package hls
 
 import (
 	"fmt"
-	"path"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
 )
 
-const dateRangeTag = "#EXT-X-DATERANGE"
+const (
+	dateRangeTag = "#EXT-X-DATERANGE"
+	dateTag      = "#EXT-X-PROGRAM-DATE-TIME:"
+)
 
 // headerTags describe the whole playlist.
 var headerTags = []string{
@@ -16,7 +19,7 @@ var headerTags = []string{
 	"#EXT-X-DEFINE", "#EXT-X-SERVER-CONTROL", "#EXT-X-PART-INF", "#EXT-X-I-FRAMES-ONLY", "#EXT-X-ALLOW-CACHE",
 }
 
-// MediaPlaylist is a playlist of segments.
+// MediaPlaylist is a playlist of segments. Its methods modify no element of a slice, so shallow copies can be used concurrently.
 type MediaPlaylist struct {
 	// Path is the absolute path against which the playlist's URIs resolve.
 	Path   string
@@ -28,21 +31,64 @@ type MediaPlaylist struct {
 
 	discontinuitySequence string
 	footer                []string
+	// sequenceOffset has been added to the packager's media sequence numbers.
+	sequenceOffset int64
+	dates          *dateIndex
+	// kinds are those of all segments' tags.
+	kinds tagKinds
 }
 
 // Segment is a media segment with all that it inherits from earlier lines, so it is valid in any playlist.
 type Segment struct {
 	// URI is empty for an incomplete segment.
 	URI string
-	// Tags are the segment's own lines. A byte range always has its offset.
-	Tags []string
-	// Map is the EXT-X-MAP line that applies, or empty.
-	Map string
-	// Keys are the EXT-X-KEY lines that apply to the segment, and mapKeys those that apply to Map.
-	Keys    []string
-	mapKeys []string
-	// playlistPath is the path against which the segment's URIs resolve.
+	// text has the segment's own tags and then URI, each with a line feed. A byte range always has its offset.
+	text string
+	*segmentState
+	// directoryLength is the result of measureDirectory for URI.
+	directoryLength int32
+	// kinds are those of its tags. hasURITag means that one of them may have the attribute URI.
+	kinds     tagKinds
+	hasURITag bool
+}
+
+// segmentState is what a run of segments inherits. It does not change once a segment has it.
+type segmentState struct {
+	// playlistPath is the path against which the segments' URIs resolve.
 	playlistPath string
+	// mapTag is the EXT-X-MAP line that applies, or empty.
+	mapTag uriTag
+	// keys are the EXT-X-KEY lines that apply to the segments, and mapKeys those that apply to mapTag.
+	keys, mapKeys []keyTag
+}
+
+type keyTag struct {
+	uriTag
+	format string
+	hasIV  bool
+}
+
+// tagKinds is a set of the kinds of a segment's tags.
+type tagKinds uint8
+
+const (
+	kindOtherTag tagKinds = 1 << iota
+	kindDate
+	kindDateRange
+	kindGap
+)
+
+func classifyTag(line string) tagKinds {
+	switch {
+	case strings.HasPrefix(line, dateTag):
+		return kindDate
+	case strings.HasPrefix(line, dateRangeTag+":"):
+		return kindDateRange
+	case line == "#EXT-X-GAP":
+		return kindGap
+	default:
+		return kindOtherTag
+	}
 }
 
 // ParseMediaPlaylist reads text, the playlist at playlistPath.
@@ -50,19 +96,27 @@ func ParseMediaPlaylist(playlistPath, text string) (*MediaPlaylist, error) {
 	if !IsPlaylist(text) {
 		return nil, fmt.Errorf("%s does not start with #EXTM3U", playlistPath)
 	}
-	playlist := &MediaPlaylist{Path: playlistPath}
-	next := Segment{playlistPath: playlistPath}
+	playlist := &MediaPlaylist{Path: playlistPath, Segments: make([]Segment, 0, strings.Count(text, "#EXTINF")+1)}
+	next := Segment{segmentState: &segmentState{playlistPath: playlistPath}}
+	// texts has the text of all segments, and that of next from textStart on.
+	var texts strings.Builder
+	texts.Grow(len(text))
+	addLine := func(line string) {
+		texts.WriteString(line)
+		texts.WriteByte('\n')
+	}
+	var textStart int
 	var rangeEnd int64
 	hasParts := false
-	for _, line := range SplitLines(text) {
+	for line := range visitLines(text) {
 		var err error
 		switch name, value, _ := strings.Cut(line, ":"); {
 		case line[0] != '#':
-			next.URI = line
+			addLine(line)
+			next.text, textStart = texts.String()[textStart:], texts.Len()
+			next.URI, next.directoryLength = next.text[len(next.text)-len(line)-1:][:len(line)], int32(measureDirectory(line))
 			playlist.Segments = append(playlist.Segments, next)
-			next.URI = ""
-			next.Tags = nil
-			hasParts = false
+			next, hasParts = Segment{segmentState: next.segmentState}, false
 		case slices.Contains(headerTags, name):
 			playlist.Header = append(playlist.Header, line)
 		case name == "#EXT-X-MEDIA-SEQUENCE":
@@ -72,37 +126,39 @@ func ParseMediaPlaylist(playlistPath, text string) (*MediaPlaylist, error) {
 		case name == "#EXT-X-ENDLIST" || name == "#EXT-X-RENDITION-REPORT":
 			playlist.footer = append(playlist.footer, line)
 		case name == "#EXT-X-MAP":
-			next.Map = line
-			next.mapKeys = next.Keys
+			next.segmentState = &segmentState{playlistPath: playlistPath, mapTag: newURITag(line, ParseTag(line)), keys: next.keys, mapKeys: next.keys}
 		case name == "#EXT-X-KEY":
-			next.Keys = applyKey(next.Keys, line)
-		case name == "#EXT-X-BYTERANGE":
-			line, rangeEnd, err = completeByteRange(value, rangeEnd)
-			next.Tags = append(next.Tags, line)
+			next.segmentState = &segmentState{playlistPath: playlistPath, mapTag: next.mapTag, keys: applyKey(next.keys, line), mapKeys: next.mapKeys}
 		default:
+			if name == "#EXT-X-BYTERANGE" {
+				line, rangeEnd, err = completeByteRange(value, rangeEnd)
+			}
 			hasParts = hasParts || name == "#EXT-X-PART" || name == "#EXT-X-PRELOAD-HINT"
-			next.Tags = append(next.Tags, line)
+			next.kinds, next.hasURITag = next.kinds|classifyTag(line), next.hasURITag || strings.Contains(value, "URI=")
+			playlist.kinds |= next.kinds
+			addLine(line)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", playlistPath, err)
 		}
 	}
-	if hasParts {
+	if next.text = texts.String()[textStart:]; hasParts {
 		playlist.Segments = append(playlist.Segments, next)
 	} else {
-		playlist.footer = slices.Concat(next.Tags, playlist.footer)
+		playlist.footer = append(slices.Collect(next.VisitTags()), playlist.footer...)
 	}
+	playlist.dates = &dateIndex{segments: playlist.Segments}
 	return playlist, nil
 }
 
 // applyKey returns the keys in force after line, which replaces the key of its KEYFORMAT.
-func applyKey(keys []string, line string) []string {
+func applyKey(keys []keyTag, line string) []keyTag {
 	tag := ParseTag(line)
 	if tag.GetValue("METHOD") == "NONE" {
 		return nil
 	}
-	isReplaced := func(key string) bool { return ParseTag(key).GetValue("KEYFORMAT") == tag.GetValue("KEYFORMAT") }
-	return append(slices.DeleteFunc(slices.Clone(keys), isReplaced), line)
+	added := keyTag{uriTag: newURITag(line, tag), format: tag.GetValue("KEYFORMAT"), hasIV: tag.GetValue("IV") != ""}
+	return append(slices.DeleteFunc(slices.Clone(keys), func(key keyTag) bool { return key.format == added.format }), added)
 }
 
 // completeByteRange returns the EXT-X-BYTERANGE line for value, whose offset defaults to previousEnd.
@@ -122,7 +178,7 @@ func (p *MediaPlaylist) GetEndSequence() int64 { return p.FirstSequence + int64(
 // FindUnencryptedSegment returns the media sequence number of the segment at segmentPath, or -1 if it is missing, is a gap or has a key.
 func (p *MediaPlaylist) FindUnencryptedSegment(segmentPath string) int64 {
 	for index, segment := range slices.Backward(p.Segments) {
-		if ResolvePath(p.Path, segment.URI) == segmentPath && len(segment.Keys) == 0 && !segment.IsGap() {
+		if ResolvePath(p.Path, segment.URI) == segmentPath && len(segment.keys) == 0 && !segment.IsGap() {
 			return p.FirstSequence + int64(index)
 		}
 	}
@@ -139,70 +195,42 @@ func (p *MediaPlaylist) Truncate(segmentCount int) {
 	p.Segments = p.Segments[:segmentCount]
 }
 
-// AdvanceWindow removes the segments that other, a playlist of another rendition, has already removed.
-func (p *MediaPlaylist) AdvanceWindow(other *MediaPlaylist) {
-	if other.FirstSequence > p.FirstSequence {
-		removedCount := min(other.FirstSequence, p.GetEndSequence()) - p.FirstSequence
-		p.footer = append(listDateRanges(p.Segments[:removedCount], nil), p.footer...)
-		p.Segments = p.Segments[removedCount:]
-		p.FirstSequence = other.FirstSequence
-		p.discontinuitySequence = other.discontinuitySequence
+// getTagText returns s.text without the line of the URI.
+func (s *Segment) getTagText() string {
+	if s.URI == "" {
+		return s.text
+	}
+	return s.text[:len(s.text)-len(s.URI)-1]
+}
+
+// VisitTags yields the segment's own tags.
+func (s *Segment) VisitTags() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for line := range strings.Lines(s.getTagText()) {
+			if !yield(line[:len(line)-1]) {
+				return
+			}
+		}
 	}
 }
 
-// Format returns the playlist's text. Its segments may come from other playlists.
-func (p *MediaPlaylist) Format() string {
-	lines := append(slices.Clone(p.Header), "#EXT-X-MEDIA-SEQUENCE:"+strconv.FormatInt(p.FirstSequence, 10), p.discontinuitySequence)
-	var writtenKeys []string
-	writeKeys := func(keys []string) {
-		if slices.Equal(keys, writtenKeys) {
-			return
-		}
-		if len(keys) == 0 {
-			lines = append(lines, "#EXT-X-KEY:METHOD=NONE")
-		}
-		lines = append(lines, keys...)
-		writtenKeys = keys
-	}
-	writtenMap := ""
-	for _, segment := range p.Segments {
-		if mapLine := segment.rebaseTags(p.Path, segment.Map)[0]; mapLine != writtenMap {
-			writeKeys(segment.rebaseTags(p.Path, segment.mapKeys...))
-			lines = append(lines, mapLine)
-			writtenMap = mapLine
-		}
-		writeKeys(segment.rebaseTags(p.Path, segment.Keys...))
-		lines = append(lines, segment.rebaseTags(p.Path, segment.Tags...)...)
-		lines = append(lines, RebaseURI(segment.URI, segment.playlistPath, p.Path))
-	}
-	lines = slices.DeleteFunc(append(lines, p.footer...), func(line string) bool { return line == "" })
-	return strings.Join(lines, "\n") + "\n"
-}
+// GetMap returns the EXT-X-MAP line that applies to s, or "".
+func (s *Segment) GetMap() string { return s.mapTag.line }
 
-// rebaseTags returns lines of s as the playlist at playlistPath must write them. A date range is that playlist's own.
-func (s *Segment) rebaseTags(playlistPath string, lines ...string) []string {
-	if path.Dir(playlistPath) == path.Dir(s.playlistPath) {
-		return lines
-	}
-	lines = slices.Clone(lines)
-	for index, line := range lines {
-		tag := ParseTag(line)
-		if uri := tag.GetValue("URI"); uri != "" {
-			lines[index] = tag.WithString("URI", RebaseURI(uri, s.playlistPath, playlistPath)).String()
-		}
+// ListKeys returns the EXT-X-KEY lines that apply to s.
+func (s *Segment) ListKeys() (lines []string) {
+	for _, key := range s.keys {
+		lines = append(lines, key.line)
 	}
 	return lines
 }
 
-// GetPlaylistPath returns the path of the playlist from which s was read.
-func (s *Segment) GetPlaylistPath() string { return s.playlistPath }
-
 // IsGap reports whether the packager has marked s as missing, so that no player requests it.
-func (s *Segment) IsGap() bool { return slices.Contains(s.Tags, "#EXT-X-GAP") }
+func (s *Segment) IsGap() bool { return s.kinds&kindGap != 0 }
 
 // GetRangeLength returns the length of the EXT-X-BYTERANGE of s, or 0 if s is a whole file.
 func (s *Segment) GetRangeLength() (length int64) {
-	for _, line := range s.Tags {
+	for line := range s.VisitTags() {
 		if value, found := strings.CutPrefix(line, "#EXT-X-BYTERANGE:"); found {
 			lengthText, _, _ := strings.Cut(value, "@")
 			length, _ = strconv.ParseInt(lengthText, 10, 64)
@@ -211,12 +239,10 @@ func (s *Segment) GetRangeLength() (length int64) {
 	return length
 }
 
-func isDateRange(line string) bool { return strings.HasPrefix(line, dateRangeTag+":") }
-
 // listDateRanges returns the EXT-X-DATERANGE lines of segments and of otherLines.
 func listDateRanges(segments []Segment, otherLines []string) (lines []string) {
 	for _, segment := range segments {
-		lines = append(lines, segment.Tags...)
+		lines = slices.AppendSeq(lines, segment.VisitTags())
 	}
-	return slices.DeleteFunc(append(lines, otherLines...), func(line string) bool { return !isDateRange(line) })
+	return slices.DeleteFunc(append(lines, otherLines...), func(line string) bool { return classifyTag(line) != kindDateRange })
 }

@@ -44,7 +44,7 @@ all.mp4
 #EXT-X-PART:DURATION=0.2,URI="../low/9.0.mp4"
 #EXT-X-RENDITION-REPORT:URI="other.m3u8"
 `
-	if actual := high.Format(); actual != expected {
+	if actual := high.KeepSegments().Format(); actual != expected {
 		t.Errorf("the playlist is\n%s\nexpected\n%s", actual, expected)
 	}
 }

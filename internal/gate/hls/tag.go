@@ -3,6 +3,7 @@
 package hls
 
 import (
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,13 +23,16 @@ func IsLive(text string) bool {
 }
 
 // SplitLines returns the lines of a playlist that are not empty, without surrounding white space.
-func SplitLines(text string) (lines []string) {
-	for line := range strings.Lines(strings.TrimPrefix(text, byteOrderMark)) {
-		if trimmed := strings.TrimSpace(line); trimmed != "" {
-			lines = append(lines, trimmed)
+func SplitLines(text string) []string { return slices.Collect(visitLines(text)) }
+
+func visitLines(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for line := range strings.Lines(strings.TrimPrefix(text, byteOrderMark)) {
+			if trimmed := strings.TrimSpace(line); trimmed != "" && !yield(trimmed) {
+				return
+			}
 		}
 	}
-	return lines
 }
 
 // Tag is a line with an attribute list.
@@ -102,8 +106,12 @@ func FindTargetSeconds(text string) float64 {
 }
 
 // SumDurations returns the seconds of the segments in the media playlist text. It reads no further once the sum exceeds limitSeconds by 1.
-func SumDurations(text string, limitSeconds float64) (seconds float64) {
-	for line := range strings.Lines(text) {
+func SumDurations(text string, limitSeconds float64) float64 {
+	return sumLineDurations(strings.Lines(text), limitSeconds)
+}
+
+func sumLineDurations(lines iter.Seq[string], limitSeconds float64) (seconds float64) {
+	for line := range lines {
 		if attributes, found := strings.CutPrefix(line, "#EXTINF:"); found {
 			value, _, _ := strings.Cut(attributes, ",")
 			duration, _ := strconv.ParseFloat(strings.TrimSpace(value), 64)

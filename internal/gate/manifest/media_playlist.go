@@ -99,7 +99,7 @@ func (s *Stream) measureRendition(rendition *Rendition, playlist *hls.MediaPlayl
 	var keyLines, localPaths []string
 	segments := slices.DeleteFunc(playlist.Segments, func(segment hls.Segment) bool { return segment.IsGap() })
 	for _, segment := range segments {
-		keyLines = slices.Compact(append(keyLines, segment.Keys...))
+		keyLines = slices.Compact(append(keyLines, segment.ListKeys()...))
 		addPath(&localPaths, segment.URI)
 	}
 	s.recordKeys(path, keyLines)
@@ -120,9 +120,9 @@ func (s *Stream) measureRendition(rendition *Rendition, playlist *hls.MediaPlayl
 		if segment.URI != "" && (len(series) == 0 || maskNumbers(segmentPath) != maskNumbers(series[0])) {
 			continue
 		}
-		addPath(&files.inits, hls.ParseTag(segment.Map).GetValue("URI"))
+		addPath(&files.inits, hls.ParseTag(segment.GetMap()).GetValue("URI"))
 		var seconds, rangeBytes float64
-		for _, line := range segment.Tags {
+		for line := range segment.VisitTags() {
 			switch name, value, _ := strings.Cut(line, ":"); name {
 			case "#EXTINF":
 				seconds = parseLeadingNumber(value)

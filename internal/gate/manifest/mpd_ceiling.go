@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -17,18 +18,56 @@ import (
 // maxUpdatePeriod is the longest minimumUpdatePeriod that is not reported.
 const maxUpdatePeriod = time.Minute
 
-// LimitMPD returns text, the steered or plain MPD of stream at mpdPath, in which each video representation above ceilingKbps has
-// the segments of the highest one below it. It keeps its own initialization segment, because players load that only once. Only a
-// SegmentTemplate changes, and only in a ladder that permits substitution. problem says why a player of the result may exceed the ceiling.
-func LimitMPD(mpdPath, text string, stream *gate.Stream, ceilingKbps int64) (limited string, problem, err error) {
-	document := etree.NewDocument()
-	if err := document.ReadFromString(text); err != nil {
-		return "", nil, err
+// timelinePlaceholder stands for the content of a SegmentTimeline.
+const (
+	timelineComment     = "steer:timeline"
+	timelinePlaceholder = "<!--" + timelineComment + "-->"
+)
+
+// SharedMPD is a steered or plain MPD that is parsed once for all ceilings. It is safe for concurrent use.
+type SharedMPD struct {
+	// document has timelinePlaceholder for the formatted content of each of timelines, which no ceiling changes.
+	document  *etree.Document
+	timelines [][]byte
+}
+
+// ParseSharedMPD reads text.
+func ParseSharedMPD(text string) (*SharedMPD, error) {
+	m := &SharedMPD{document: etree.NewDocument()}
+	if err := m.document.ReadFromString(text); err != nil {
+		return nil, err
 	}
+	if m.document.SelectElement("MPD") == nil {
+		return nil, errors.New("the root element is not MPD")
+	}
+	if !strings.Contains(text, timelinePlaceholder) {
+		m.extractTimelines(&m.document.Element)
+	}
+	return m, nil
+}
+
+func (m *SharedMPD) extractTimelines(element *etree.Element) {
+	if element.Tag != "SegmentTimeline" || len(element.Child) == 0 {
+		for _, child := range element.ChildElements() {
+			m.extractTimelines(child)
+		}
+		return
+	}
+	var content bytes.Buffer
+	for _, child := range element.Child {
+		child.WriteTo(&content, &m.document.WriteSettings)
+	}
+	m.timelines, element.Child = append(m.timelines, content.Bytes()), nil
+	element.CreateComment(timelineComment)
+}
+
+// Limit returns the MPD of stream at mpdPath, in which each video representation above ceilingKbps has the segments of the highest one below
+// it. It keeps its own initialization segment, because players load that only once. Only a SegmentTemplate changes, and only in a ladder
+// that permits substitution. The result is the concatenation of parts, which must not be modified. problem says why a player of it may
+// exceed the ceiling.
+func (m *SharedMPD) Limit(mpdPath string, stream *gate.Stream, ceilingKbps int64) (parts [][]byte, problem error) {
+	document := m.document.Copy()
 	mpd := document.SelectElement("MPD")
-	if mpd == nil {
-		return "", nil, errors.New("the root element is not MPD")
-	}
 	base := mpdPath
 	if baseURL := mpd.SelectElement("BaseURL"); baseURL != nil {
 		uri := strings.TrimSpace(baseURL.Text())
@@ -43,8 +82,14 @@ func LimitMPD(mpdPath, text string, stream *gate.Stream, ceilingKbps int64) (lim
 	if problem = cmp.Or(problem, checkUpdatePeriod(mpd)); problem != nil {
 		problem = fmt.Errorf("%s: %w", mpdPath, problem)
 	}
-	limited, err = document.WriteToString()
-	return limited, problem, err
+	// A write to memory returns no error.
+	rest, _ := document.WriteToBytes()
+	for _, timeline := range m.timelines {
+		var part []byte
+		part, rest, _ = bytes.Cut(rest, []byte(timelinePlaceholder))
+		parts = append(parts, part, timeline)
+	}
+	return append(parts, rest), problem
 }
 
 // checkUpdatePeriod returns an error for a live MPD that players rarely reload, since only a reload brings a new ceiling.

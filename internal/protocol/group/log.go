@@ -23,7 +23,12 @@ type History []*message.GroupDecision
 
 // Find returns the decision for a segment that was published at publishedAt, or nil.
 func (h History) Find(publishedAt clock.Millis) *message.GroupDecision {
-	return h[:sort.Search(len(h), func(index int) bool { return clock.Millis(h[index].EffectiveAtMs) > publishedAt })].GetNewest()
+	return h[:h.countEffective(publishedAt)].GetNewest()
+}
+
+// countEffective returns the number of decisions that have taken effect by publishedAt.
+func (h History) countEffective(publishedAt clock.Millis) int {
+	return sort.Search(len(h), func(index int) bool { return clock.Millis(h[index].EffectiveAtMs) > publishedAt })
 }
 
 // findAfter returns the index of the first decision after sequence, or the length of h.
