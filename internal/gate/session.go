@@ -96,6 +96,13 @@ func (s *Session) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON implements json.Unmarshaler.
 func (s *Session) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &s.state) }
 
+// CodeState passes a pointer to the state of s to the method Encode or Decode of an encoder or decoder.
+func (s *Session) CodeState(code func(state any) error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return code(&s.state)
+}
+
 // IsExpired reports whether the gate may forget s, because its next request would be an arrival anyway.
 func (s *Session) IsExpired(now time.Time) bool {
 	s.mutex.Lock()

@@ -90,6 +90,8 @@ type arrivalTracker struct {
 	mutex sync.Mutex
 	// admissions has the newest one of each arrival that may be sent, or may have been sent, after its expiry.
 	admissions map[*gate.Admission]struct{}
+	// earliestExpiry is no later than that of any present or future element of admissions, so that most arrivals need no scan.
+	earliestExpiry time.Time
 }
 
 // start tracks an arrival under admission, which may be nil, until the call of finish. It fails if admission has expired.
@@ -144,10 +146,18 @@ func (t *arrivalTracker) hasUncounted() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
+	if now.Sub(t.earliestExpiry) <= maxUncountedAge {
+		return false
+	}
+	earliest := now
 	for admission := range t.admissions {
 		if now.Sub(admission.ExpiresAt) > maxUncountedAge {
 			return true
 		}
+		if admission.ExpiresAt.Before(earliest) {
+			earliest = admission.ExpiresAt
+		}
 	}
+	t.earliestExpiry = earliest
 	return false
 }

@@ -96,3 +96,27 @@ func TestExpiredAdmissionStartsNoArrival(t *testing.T) {
 		t.Error("isCounted is true for an admission that has expired")
 	}
 }
+
+func TestArrivalBlocksAdmissionOnTimeWhileOthersAsk(t *testing.T) {
+	runTracker(t, func(t *testing.T, f *trackerFixture) {
+		defer f.finish()
+		f.isAgentFull.Store(true)
+		start := time.Now()
+		for !f.hasUncounted() && time.Since(start) < time.Minute {
+			time.Sleep(time.Millisecond)
+		}
+		if expected := gate.AdmissionLifetime + maxUncountedAge + time.Millisecond; time.Since(start) != expected {
+			t.Errorf("admission is blocked after %v, expected %v", time.Since(start), expected)
+		}
+	})
+}
+
+func BenchmarkAdmissionBesideManyArrivals(b *testing.B) {
+	tracker := &arrivalTracker{admissions: map[*gate.Admission]struct{}{}}
+	for range 10_000 {
+		tracker.admissions[&gate.Admission{ExpiresAt: time.Now().Add(time.Hour)}] = struct{}{}
+	}
+	for b.Loop() {
+		tracker.hasUncounted()
+	}
+}

@@ -2,9 +2,12 @@ package sidecar
 
 import (
 	"bufio"
+	"bytes"
+	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"strings"
@@ -15,7 +18,16 @@ import (
 	"kiwara.example/steer/internal/gate"
 )
 
-const stateVersion = 1
+// The versions of the state file. Each starts with a line that has a stateHeader as JSON.
+const (
+	// jsonStateVersion goes on with a line for each savedSession.
+	jsonStateVersion = 1
+	// stateVersion goes on with the name and the state of each session in encoding/gob, which is several times faster.
+	stateVersion = 2
+)
+
+// stateChunkBytes is the size of the reads and writes of the state file.
+const stateChunkBytes = 1 << 20
 
 type session struct {
 	gate.Session
@@ -43,7 +55,6 @@ func (t *sessionTable) deleteExpired(now time.Time) {
 	}
 }
 
-// The state file is JSON Lines: a stateHeader, and then a savedSession for each session.
 type (
 	stateHeader  struct{ Version int }
 	savedSession struct {
@@ -58,17 +69,28 @@ func (t *sessionTable) save(path string) error {
 	if err != nil {
 		return err
 	}
-	// writer keeps its first error for Flush.
-	writer := bufio.NewWriter(file)
-	encoder := json.NewEncoder(writer)
-	_ = encoder.Encode(stateHeader{Version: stateVersion})
-	for name, entry := range t.entries.Range {
-		_ = encoder.Encode(savedSession{Name: name.(string), Session: &entry.(*session).Session})
-	}
-	if err := errors.Join(writer.Flush(), file.Close()); err != nil {
+	if err := errors.Join(t.writeSessions(file), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), path)
+}
+
+// writeSessions encodes into memory, so that no session is locked during a write.
+func (t *sessionTable) writeSessions(writer io.Writer) error {
+	var chunk bytes.Buffer
+	_ = json.NewEncoder(&chunk).Encode(stateHeader{Version: stateVersion})
+	encoder := gob.NewEncoder(&chunk)
+	for name, entry := range t.entries.Range {
+		err := errors.Join(encoder.Encode(name), entry.(*session).CodeState(encoder.Encode))
+		if err == nil && chunk.Len() >= stateChunkBytes {
+			_, err = chunk.WriteTo(writer)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := chunk.WriteTo(writer)
+	return err
 }
 
 func (t *sessionTable) load(path string) error {
@@ -79,19 +101,36 @@ func (t *sessionTable) load(path string) error {
 		return err
 	}
 	defer file.Close()
-	decoder := json.NewDecoder(file)
+	reader := bufio.NewReaderSize(file, stateChunkBytes)
 	var header stateHeader
-	if err := decoder.Decode(&header); err != nil || header.Version != stateVersion {
-		return fmt.Errorf("%s is not a state file of version %d", path, stateVersion)
+	line, _ := reader.ReadSlice('\n')
+	if json.Unmarshal(line, &header) != nil || header.Version < jsonStateVersion || header.Version > stateVersion {
+		return fmt.Errorf("%s is not a state file of version %d to %d", path, jsonStateVersion, stateVersion)
 	}
-	for decoder.More() {
+	readSession := newSessionReader(reader, header.Version)
+	for {
 		entry := &session{}
 		saved := savedSession{Session: &entry.Session}
-		if err := decoder.Decode(&saved); err != nil {
+		if err := readSession(&saved); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		entry.id = parseSessionName(saved.Name)
 		t.entries.Store(saved.Name, entry)
 	}
-	return nil
+}
+
+func newSessionReader(reader io.Reader, version int) func(*savedSession) error {
+	if version == jsonStateVersion {
+		decoder := json.NewDecoder(reader)
+		return func(saved *savedSession) error { return decoder.Decode(saved) }
+	}
+	decoder := gob.NewDecoder(reader)
+	return func(saved *savedSession) error {
+		if err := decoder.Decode(&saved.Name); err != nil {
+			return err
+		}
+		return saved.Session.CodeState(decoder.Decode)
+	}
 }

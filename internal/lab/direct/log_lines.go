@@ -14,7 +14,7 @@ const playlistBytes = 700
 // lineFormatter writes log lines in the format of pop.conf. Its buffers are reused for each line.
 type lineFormatter struct {
 	prefix, cmcd, line []byte
-	// requestID is that of the last line. It numbers the lines from the generator's session prefix.
+	// requestID is that of the last line. It starts at a random number.
 	requestID uint64
 }
 
