@@ -77,24 +77,30 @@ func (s *Server) handleGatePushes(writer http.ResponseWriter, request *http.Requ
 func (s *Server) writeGateStream(request *http.Request, pop topology.PopID, stream *gateStream, header string, write func([]byte) error) (unsentCount int) {
 	text := []byte(header)
 	s.options.Do(func(now clock.Millis, _ Edge) { text = append(strconv.AppendInt(text, int64(now), 10), '\n') })
-	heartbeats := time.NewTicker(gateHeartbeatInterval)
-	defer heartbeats.Stop()
-	for {
+	// A heartbeat that is due goes with the next write, so only a silent stream needs a packet for it.
+	silence := time.NewTimer(gateHeartbeatInterval)
+	defer silence.Stop()
+	for heartbeatAt := time.Now(); ; {
 		lines, now := s.gates.takeLines(stream)
-		if text = s.appendGateLines(text, now, pop, lines); len(text) > 0 && write(text) != nil {
-			return countGrants(lines)
+		if text = s.appendGateLines(text, now, pop, lines); len(text) > 0 {
+			if write(text) != nil {
+				return countGrants(lines)
+			}
+			addCount(s.gates.pushCount, countGrants(lines))
+			silence.Reset(gateHeartbeatInterval)
 		}
-		addCount(s.gates.pushCount, countGrants(lines))
 		text = text[:0]
 		select {
 		case <-request.Context().Done():
 			return 0
-		case <-heartbeats.C:
+		case <-silence.C:
+		case <-stream.wakeUps:
+		}
+		if time.Since(heartbeatAt) >= gateHeartbeatInterval {
 			if !s.isStillAuthorized(request) {
 				return 0
 			}
-			text = append(text, '\n')
-		case <-stream.wakeUps:
+			text, heartbeatAt = append(text, '\n'), time.Now()
 		}
 	}
 }
