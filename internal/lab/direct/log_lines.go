@@ -37,8 +37,9 @@ func (c *Client) formatLines(record *polling.Record, byteCount int64, handle fun
 			f.requestID++
 			line = strconv.AppendUint(append(line, `","request_id":"`...), f.requestID, 16)
 		}
-		f.line = append(line, "\"}\n"...)
-		handle(f.line)
+		line = append(line, "\"}\n"...)
+		f.line = line
+		handle(line)
 	}
 	f.cmcd = append(client.AppendCMCD(f.cmcd[:0], m), ",ot=v"...)
 	if m.ErrorCount > 0 {
