@@ -68,6 +68,7 @@ func (s *service) regulateReportRate(ctx context.Context) {
 		profile := s.host.GetSettings().Topology.Deployment.Player
 		wasOverloaded := regulator.interval != 0
 		regulator.update(load, computeHandledShare(previous.counters, current.counters), profile)
+		s.processors.recordLoad(current.at, load, regulator.interval != 0)
 		previous = current
 		if isOverloaded := regulator.interval != 0; isOverloaded != wasOverloaded {
 			s.host.Logger.Warn("overload state changed", "overloaded", isOverloaded, "load", load)
@@ -89,7 +90,7 @@ type loadSample struct {
 // takeLoad returns the use of the edge's busiest resource between two samples, which is 1 at that resource's limit.
 func (s *service) takeLoad(previous, current loadSample) float64 {
 	elapsed := float64(current.at.Sub(previous.at))
-	processorCount := float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
+	processorCount := float64(min(s.processors.maxCount, runtime.NumCPU()))
 	coreShare := float64(s.host.TakeBusyTime()) / elapsed
 	processorShare := float64(current.processorTime-previous.processorTime) / processorCount / elapsed
 	// Only the queues and loops show the overload of a process that gets less processor time than it asks for.

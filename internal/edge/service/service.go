@@ -6,8 +6,10 @@
 package service
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kiwara.example/steer/internal/admin/metrics"
 	"kiwara.example/steer/internal/admin/status"
@@ -42,7 +44,9 @@ type service struct {
 	batches   *batchapi.ReportHandler
 	playlists *playlists.Server
 	// mailboxes holds the pushes for relays. It is protected by the node's lock.
-	mailboxes   relay.Mailboxes
+	mailboxes relay.Mailboxes
+	// processors is protected by that lock too.
+	processors  processorRegulator
 	databases   audience.Databases
 	signingKeys atomic.Pointer[signing.Keys]
 	// reportIntervalMs is the interval at which the edge asks its players to report.
@@ -55,6 +59,7 @@ type service struct {
 // Mount registers the handlers, tasks and metrics of the edge that h runs.
 func Mount(h *host.Host, options Options) {
 	s := &service{Options: options, host: h, do: host.BindCore[*edge.Edge](h)}
+	s.processors = newProcessorRegulator(time.Now(), clock.MeasureCPU(), runtime.GOMAXPROCS(0))
 
 	s.players = httpapi.New(httpapi.Options{
 		Self: topology.NodeID(h.Self.Name), GetSettings: h.GetSettings, Secrets: h.Secrets, Registerer: h.Registry,
@@ -111,6 +116,7 @@ func (s *service) finishTick(now clock.Millis, n *node.Node) {
 	}
 	s.deliverPushes(now, core)
 	s.reportCapacity(n, core)
+	s.regulateProcessors()
 	n.SetProblem(status.KindJoinsRejected, status.Critical, s.players.DescribeJoinRejections(now.Time()))
 	n.SetProblem(status.KindPlaylistsUnshared, status.Warning, s.playlists.DescribeProblem())
 	if s.BehindBalancer && core.IsDraining() {

@@ -19,8 +19,8 @@ import (
 const (
 	// MaxLoopCount bounds Loop.Index.
 	MaxLoopCount = 64
-	// tickInterval is the least time between two batches of a loop that keeps up.
-	tickInterval = 10 * time.Millisecond
+	// tickInterval is the least time between two batches of a loop that keeps up. See journal/edge-wakeups.md.
+	tickInterval = 20 * time.Millisecond
 	// maxBatchLength bounds the time for which a batch holds the edge's core, and keeps it in the processor's cache.
 	maxBatchLength = 256
 	// bufferSize is the most that a loop reads from one connection at a time.
