@@ -16,8 +16,9 @@ func (e *Edge) getLongInterval() clock.Millis {
 // ceiling a shortage of credit has shortened.
 func (e *Edge) allowsLongInterval(now clock.Millis, s *session, report *player.Report, directive *player.Directive) bool {
 	interval := e.getLongInterval()
-	mayWait := report.Kind == player.Standard || report.Flags&(player.AcceptsPush|player.NoBucket) == player.AcceptsPush
-	return mayWait && interval > e.getReportInterval() && directive.MoveTo == topology.NoPop &&
+	// A module would double the stretched TTL of an overload.
+	mayDefer := report.Flags&(player.AcceptsPush|player.NoBucket) == player.AcceptsPush && e.getReportInterval() == e.getUsualInterval()
+	return (report.Kind == player.Standard || mayDefer) && interval > e.getReportInterval() && directive.MoveTo == topology.NoPop &&
 		directive.Ceiling.CeilingUntil-now >= 2*interval && !s.charge.IsWandering(now) && !e.peers.handover.isDraining
 }
 

@@ -152,3 +152,14 @@ func TestDeferredSampleCountsForItsOwnTimeUnlessItIsStale(t *testing.T) {
 		}
 	}
 }
+
+func TestNoDirectiveHasBothAStretchedTTLAndMayDefer(t *testing.T) {
+	v := newSteadyViewer(player.Module)
+	v.route = 1
+	v.edges[0].SetOverloadInterval(v.now, 3*clock.Second)
+	for range 10 {
+		if v.report(v.reply.TTL, nil); v.reply.MayDefer {
+			t.Fatalf("an overloaded edge replied %+v, expected no MayDefer", v.reply)
+		}
+	}
+}
