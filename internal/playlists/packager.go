@@ -28,7 +28,7 @@ var (
 	errNotInStreamMap = fmt.Errorf("%w: the path is in no stream map", errNotShared)
 	// errReading means that a playlist could list other URLs than another server's, or than this one's next.
 	errReading = errors.New("the packager has not answered yet; try again")
-	// errReadingSizes is that of a server which has just started, so another is likely to be ready.
+	// errReadingSizes is that of a server which has just started, or of a variant that was unused.
 	errReadingSizes = fmt.Errorf("read the sizes of the segments: %w", errReading)
 	// errNeedsNoCeiling is no fault either.
 	errNeedsNoCeiling = fmt.Errorf("%w: the packager has not answered yet, and no ceiling applies", errNotShared)

@@ -52,18 +52,18 @@ type rendering struct {
 	channel     topology.ChannelID
 	startedAt   time.Time
 	lowerByPath map[string]lowerPlaylist
-	// buffer may hold the reply.
-	buffer *bytes.Buffer
 }
 
 // replyBody is the concatenation of parts, which other replies may share.
 type replyBody struct {
 	contentType string
 	parts       [][]byte
+	// buffer is nil unless the body has its own, which then goes back to buffers.
+	buffer *bytes.Buffer
 }
 
 func newHLSBody(text []byte) replyBody {
-	return replyBody{"application/vnd.apple.mpegurl", [][]byte{text}}
+	return replyBody{contentType: "application/vnd.apple.mpegurl", parts: [][]byte{text}}
 }
 
 func (b replyBody) countBytes() (byteCount int) {
@@ -180,7 +180,7 @@ func (r *rendering) limitMPD(d *document) (replyBody, error) {
 	if limited.problem != nil {
 		r.reportExcess(limited.problem.Error())
 	}
-	return replyBody{"application/dash+xml", limited.parts}, nil
+	return replyBody{contentType: "application/dash+xml", parts: limited.parts}, nil
 }
 
 // limitMediaPlaylist lists each segment under the decision that was in effect at its publication.
@@ -224,8 +224,11 @@ func (r *rendering) formatPlaylist(playlist *hls.MediaPlaylist, rungs []hls.Rung
 		r.checkRendition(sourcePath, int(rungs[sequence-playlist.FirstSequence]))
 	}
 	spliced.AddHoldBack(r.playlist.HoldBackSeconds)
-	*r.buffer = *bytes.NewBuffer(spliced.AppendText(r.buffer.AvailableBuffer()))
-	return newHLSBody(r.buffer.Bytes()), nil
+	buffer := takeBuffer()
+	*buffer = *bytes.NewBuffer(spliced.AppendText(buffer.AvailableBuffer()))
+	body := newHLSBody(buffer.Bytes())
+	body.buffer = buffer
+	return body, nil
 }
 
 // spliceSegments needs a slot. It lends that and the listing to other requests while it waits for the packager.

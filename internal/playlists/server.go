@@ -26,6 +26,8 @@ const (
 	RetryStatus = http.StatusInsufficientStorage
 	// problemMemory is the time for which DescribeProblem repeats a failure.
 	problemMemory = 30 * time.Second
+	// startDuration is the time for which a server serves playlists, and lacks no sizes, before it counts as started.
+	startDuration = 30 * time.Second
 )
 
 // The response with a shared playlist has SourceHeader, with one of these values.
@@ -47,6 +49,8 @@ type Server struct {
 	mutex     sync.Mutex
 	problem   string
 	problemAt time.Time
+	// servingSince is the time of the first playlist after the last 503 for missing sizes, or zero.
+	servingSince time.Time
 }
 
 // NewServer returns a server whose playlists follow the results of requestSchedule.
@@ -81,9 +85,10 @@ func (s *Server) ServePlaylist(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, "this edge lacks the group's decisions; try another", http.StatusServiceUnavailable)
 		return
 	}
-	r.buffer = takeBuffer()
-	defer buffers.Put(r.buffer)
 	body, err := r.renderPlaylist()
+	if body.buffer != nil {
+		defer buffers.Put(body.buffer)
+	}
 	if err == nil {
 		err = s.capacity.reserveBytes(body.countBytes())
 	}
@@ -92,6 +97,7 @@ func (s *Server) ServePlaylist(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	defer s.capacity.releaseBytes(body.countBytes())
+	s.recordReply()
 	header := writer.Header()
 	header.Set(SourceHeader, s.source)
 	header.Set("Content-Type", body.contentType)
@@ -124,12 +130,31 @@ func (s *Server) refuseRequest(writer http.ResponseWriter, err error) {
 		status = http.StatusBadGateway
 	case (errors.Is(err, errReading) || errors.Is(err, errOverloaded)) && s.source == SourceStandby:
 		status = RetryStatus
-	case errors.Is(err, errReadingSizes):
+	case errors.Is(err, errReadingSizes) && s.recordMissingSizes():
 		status = http.StatusServiceUnavailable
 	case errors.Is(err, errNotShared):
 		status = http.StatusNotFound
 	}
 	http.Error(writer, err.Error(), status)
+}
+
+func (s *Server) recordReply() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.servingSince.IsZero() {
+		s.servingSince = time.Now()
+	}
+}
+
+// recordMissingSizes reports whether the server is starting, so that another edge is likely to have the sizes. Otherwise they are those of a
+// variant that was unused, which all edges lack, and a CDN must not stop asking them.
+func (s *Server) recordMissingSizes() (isStarting bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isStarting = s.servingSince.IsZero() || time.Since(s.servingSince) < startDuration; isStarting {
+		s.servingSince = time.Time{}
+	}
+	return isStarting
 }
 
 // CountOverloadRefusals returns the number of requests that were refused for want of processors or memory.

@@ -151,6 +151,22 @@ func TestOverloadIsRefusedAndCountedWithoutLeadingToThePackager(t *testing.T) {
 	}
 }
 
+func TestUnusedVariantGetsNo503FromAStartedEdge(t *testing.T) {
+	for servedDuration, expected := range map[time.Duration]int{time.Second: http.StatusServiceUnavailable, time.Minute: http.StatusInternalServerError} {
+		runLiveFixture(t, func(t *testing.T, f *liveFixture) {
+			f.startedAt, f.windowLength = time.Now().Add(-time.Hour), 1700
+			f.delay.Store(int64(30 * time.Millisecond))
+			for end := time.Now().Add(servedDuration); time.Now().Before(end); time.Sleep(10 * time.Second) {
+				f.schedule.Now = clock.FromTime(time.Now())
+				f.request("g0-0-0-0", lowPath)
+			}
+			if status, body := f.reloadPlaylist(); status != expected || !strings.Contains(body, "sizes") {
+				t.Errorf("after %v, the status is %d, expected %d: %.100s", servedDuration, status, expected, body)
+			}
+		})
+	}
+}
+
 func BenchmarkServePlaylist(b *testing.B) {
 	for _, c := range []struct{ segmentCount, decisionSpacing int }{{6, 2}, {450, 30}, {1800, 30}, {7200, 30}, {7200, 2}, {43200, 30}} {
 		b.Run(fmt.Sprintf("segments=%d/spacing=%d", c.segmentCount, c.decisionSpacing), func(b *testing.B) {

@@ -157,12 +157,15 @@ func newURITag(line string, tag Tag) uriTag {
 type sourceFormatter struct {
 	sourcePath, targetPath string
 	isRebased              bool
-	// rebasedDirectory replaces directory, that of the last URI, unless it is empty.
-	directory, rebasedDirectory string
+	// directories has those of recent URIs, since segments, maps and keys may each have their own. The first is the newest.
+	directories [4]rebasedDirectory
 	// inheritedText is that of state.
 	state *segmentState
 	inheritedText
 }
+
+// rebasedDirectory has the replacement of the directory original, or "".
+type rebasedDirectory struct{ original, rebased string }
 
 // loadState formats state, which is that of the segment of source at sequence.
 func (f *sourceFormatter) loadState(state *segmentState, targetPath string, source *MediaPlaylist, sequence int64) {
@@ -229,15 +232,23 @@ func (f *sourceFormatter) appendURI(text []byte, uri string, directoryLength int
 	if !f.isRebased || directoryLength < 0 {
 		return append(text, uri...)
 	}
-	directory, name := uri[:directoryLength], uri[directoryLength:]
-	if f.rebasedDirectory == "" || directory != f.directory {
-		f.directory, f.rebasedDirectory = directory, strings.TrimSuffix(RebaseURI(directory+"x", f.sourcePath, f.targetPath), "x")
-	}
-	if f.rebasedDirectory == "" {
+	rebased := f.rebaseDirectory(uri[:directoryLength])
+	if rebased == "" {
 		// A name without a directory may need one in order not to look like a scheme.
 		return append(text, RebaseURI(uri, f.sourcePath, f.targetPath)...)
 	}
-	return append(append(text, f.rebasedDirectory...), name...)
+	return append(append(text, rebased...), uri[directoryLength:]...)
+}
+
+func (f *sourceFormatter) rebaseDirectory(original string) string {
+	for index := range f.directories {
+		if known := &f.directories[index]; known.original == original && known.rebased != "" {
+			return known.rebased
+		}
+	}
+	copy(f.directories[1:], f.directories[:])
+	f.directories[0] = rebasedDirectory{original, strings.TrimSuffix(RebaseURI(original+"x", f.sourcePath, f.targetPath), "x")}
+	return f.directories[0].rebased
 }
 
 // measureDirectory returns the length of uri up to the last slash before any query, or -1 if uri is not relative.
