@@ -23,6 +23,8 @@ type document struct {
 	getUnlimitedText func() []byte
 	getMediaPlaylist func() (*hls.MediaPlaylist, error)
 	getMPD           func() (*manifest.SharedMPD, error)
+	// texts is that of the media playlist.
+	texts *hls.TextCache
 	// limitedMPDs is keyed by the ceiling in kbit/s.
 	limitedMPDs memo.Map[int64, limitedMPD]
 }
@@ -41,7 +43,7 @@ func (c *fileContent) openDocument(stream *gate.Stream, path string) *document {
 			text = stream.NormalizePlaylist(path, text)
 		}
 		return &document{
-			isHLS: hls.IsPlaylist(text), isLowLatency: strings.Contains(text, "#EXT-X-PART-INF:"),
+			isHLS: hls.IsPlaylist(text), isLowLatency: strings.Contains(text, "#EXT-X-PART-INF:"), texts: hls.NewTextCache(len(text)),
 			getUnlimitedText: sync.OnceValue(func() []byte { return []byte(hls.AddHoldBack(disableBlockingReload(text), stream.HoldBackSeconds)) }),
 			getMediaPlaylist: sync.OnceValues(func() (*hls.MediaPlaylist, error) { return parseMediaPlaylist(path, text) }),
 			getMPD:           sync.OnceValues(func() (*manifest.SharedMPD, error) { return manifest.ParseSharedMPD(text) }),

@@ -130,6 +130,7 @@ func (g *generatedPackager) servePlaylist(writer http.ResponseWriter, rung int) 
 	if g.hasFeature("discontinuities") {
 		text += fmt.Sprintf("#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", first/7)
 	}
+	var segments []string
 	for sequence := first; sequence < end; sequence++ {
 		segment, found := g.segments.Load([2]int{rung, sequence})
 		if sequence == first {
@@ -137,8 +138,9 @@ func (g *generatedPackager) servePlaylist(writer http.ResponseWriter, rung int) 
 		} else if !found {
 			segment, _ = g.segments.LoadOrStore([2]int{rung, sequence}, g.formatSegment(rung, sequence, false))
 		}
-		text += segment.(string)
+		segments = append(segments, segment.(string))
 	}
+	text += strings.Join(segments, "")
 	if g.isOccurring("ends", 4, rung, end/10) {
 		text += "#EXT-X-ENDLIST\n"
 	}

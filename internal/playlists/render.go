@@ -210,11 +210,11 @@ func (r *rendering) limitMediaPlaylist(d *document) (body replyBody, err error) 
 	if len(rungs) < len(playlist.Segments) {
 		playlist.Truncate(len(rungs))
 	}
-	return r.formatPlaylist(&playlist, rungs)
+	return r.formatPlaylist(&playlist, rungs, d.texts)
 }
 
 // formatPlaylist lists each segment of playlist from the element of rungs at its index.
-func (r *rendering) formatPlaylist(playlist *hls.MediaPlaylist, rungs []hls.Rung) (replyBody, error) {
+func (r *rendering) formatPlaylist(playlist *hls.MediaPlaylist, rungs []hls.Rung, texts *hls.TextCache) (replyBody, error) {
 	if err := r.capacity.acquireSlot(r.startedAt.Add(queueTimeout)); err != nil {
 		return replyBody{}, err
 	}
@@ -225,7 +225,7 @@ func (r *rendering) formatPlaylist(playlist *hls.MediaPlaylist, rungs []hls.Rung
 	}
 	spliced.AddHoldBack(r.playlist.HoldBackSeconds)
 	buffer := takeBuffer()
-	*buffer = *bytes.NewBuffer(spliced.AppendText(buffer.AvailableBuffer()))
+	*buffer = *bytes.NewBuffer(spliced.AppendText(buffer.AvailableBuffer(), texts))
 	body := newHLSBody(buffer.Bytes())
 	body.buffer = buffer
 	return body, nil

@@ -32,12 +32,18 @@ const keptRung Rung = MaxRungCount
 // KeepSegments returns p without any replacement.
 func (p *MediaPlaylist) KeepSegments() *Spliced { return &Spliced{playlist: *p} }
 
+func (s *Spliced) getRung(index int) Rung {
+	if s.sourceRungs == nil {
+		return keptRung
+	}
+	return s.sourceRungs[index]
+}
+
 // getSource returns the segment at index, and its playlist with that one's rung.
 func (s *Spliced) getSource(index int) (segment *Segment, source *MediaPlaylist, rung Rung) {
-	if s.sourceRungs == nil || s.sourceRungs[index] == keptRung {
-		return &s.playlist.Segments[index], &s.playlist, keptRung
+	if rung = s.getRung(index); rung == keptRung {
+		return &s.playlist.Segments[index], &s.playlist, rung
 	}
-	rung = s.sourceRungs[index]
 	source = s.lowers[rung]
 	return &source.Segments[s.playlist.FirstSequence+int64(index)-source.FirstSequence], source, rung
 }
@@ -78,36 +84,67 @@ func (s *Spliced) visitTags() iter.Seq[string] {
 }
 
 // Format returns the playlist's text.
-func (s *Spliced) Format() string { return string(s.AppendText(nil)) }
+func (s *Spliced) Format() string { return string(s.AppendText(nil, nil)) }
 
-// AppendText appends the playlist's text. It allocates nothing for an ordinary segment, since an edge formats millions each second.
-func (s *Spliced) AppendText(text []byte) []byte {
+// AppendText appends the playlist's text. cache is that of the requested playlist, or nil.
+func (s *Spliced) AppendText(text []byte, cache *TextCache) []byte {
 	p := &s.playlist
 	text = appendLines(text, p.Header...)
 	text = appendLines(text, "#EXT-X-MEDIA-SEQUENCE:"+strconv.FormatInt(p.FirstSequence, 10), p.discontinuitySequence)
-	formatters := make([]sourceFormatter, len(s.lowers)+1)
-	var written inheritedText
-	var previous *sourceFormatter
-	for index := range p.Segments {
-		segment, source, rung := s.getSource(index)
-		f := &formatters[min(int(rung), len(s.lowers))]
-		if f != previous || segment.segmentState != f.state || source.sequenceOffset != 0 && len(segment.keys) > 0 {
-			previous = f
-			f.loadState(segment.segmentState, p.Path, source, p.FirstSequence+int64(index))
-			text = written.appendChanges(text, &f.inheritedText)
-		}
+	if f := (&formatter{Spliced: s, sources: make([]sourceFormatter, len(s.lowers)+1)}); cache != nil {
+		text = cache.appendSegments(text, f)
+	} else {
+		text = f.appendSegments(text, 0, len(p.Segments))
+	}
+	return appendLines(text, p.footer...)
+}
+
+// formatter writes the segments of one playlist. It allocates nothing for an ordinary segment.
+type formatter struct {
+	*Spliced
+	// sources is indexed by rung, and ends with that of the requested playlist.
+	sources []sourceFormatter
+	// written is in force after the last segment, which is from previous.
+	written  inheritedText
+	previous *sourceFormatter
+}
+
+// appendInherited appends the map and the keys of the segment at index, unless they are in force.
+func (f *formatter) appendInherited(text []byte, index int) (_ []byte, segment *Segment, source *sourceFormatter) {
+	segment, playlist, rung := f.getSource(index)
+	source = &f.sources[min(int(rung), len(f.lowers))]
+	if source != f.previous || segment.segmentState != source.state || playlist.sequenceOffset != 0 && len(segment.keys) > 0 {
+		f.previous = source
+		source.loadState(segment.segmentState, f.playlist.Path, playlist, f.playlist.FirstSequence+int64(index))
+		text = f.written.appendChanges(text, &source.inheritedText)
+	}
+	return text, segment, source
+}
+
+// appendSegments appends those from the index first to before end. first must not be below that of an earlier call.
+func (f *formatter) appendSegments(text []byte, first, end int) []byte {
+	if first > 0 {
+		// The previous segment's text may be from a cache, so only its effect on f is kept.
+		extended, _, _ := f.appendInherited(text, first-1)
+		text = extended[:len(text)]
+	}
+	p := &f.playlist
+	for index := first; index < end; index++ {
+		var segment *Segment
+		var source *sourceFormatter
+		text, segment, source = f.appendInherited(text, index)
 		kinds := ^tagKinds(0)
-		if rung != keptRung {
+		if f.getRung(index) != keptRung {
 			// A replacement keeps the date ranges of the requested playlist, and its date if it has none itself: a packager may write
 			// one only for the first segment of a playlist.
 			if keptKinds := kindDateRange | kindDate&^segment.kinds; p.kinds&keptKinds != 0 && p.Segments[index].kinds&keptKinds != 0 {
-				text = f.appendTags(text, &p.Segments[index], keptKinds)
+				text = source.appendTags(text, &p.Segments[index], keptKinds)
 			}
 			kinds = ^kindDateRange
 		}
-		text = f.appendSegment(text, segment, kinds)
+		text = source.appendSegment(text, segment, kinds)
 	}
-	return appendLines(text, p.footer...)
+	return text
 }
 
 // appendLines omits the empty ones.
