@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/tls"
+	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -188,17 +189,18 @@ func readCharges(t *testing.T, statePath string) map[string]int {
 	content, err := os.ReadFile(statePath)
 	require.NoError(t, err)
 	charges := map[string]int{}
-	for line := range bytes.Lines(content) {
+	_, sessions, _ := bytes.Cut(content, []byte("\n"))
+	reader := bytes.NewReader(sessions)
+	for decoder := gob.NewDecoder(reader); reader.Len() > 0; {
 		var saved struct {
-			Session struct {
-				Tokens      []string
-				Grant       gate.Grant
-				MediaBucket struct{ Bits int64 }
-			}
+			Tokens      []string
+			Grant       gate.Grant
+			MediaBucket struct{ Bits int64 }
 		}
-		require.NoError(t, json.Unmarshal(line, &saved))
-		for _, token := range saved.Session.Tokens {
-			charges[token] = int(saved.Session.Grant.Steps[2].BucketKbps*depthMs-saved.Session.MediaBucket.Bits) / 8
+		require.NoError(t, decoder.Decode(new(string)))
+		require.NoError(t, decoder.Decode(&saved))
+		for _, token := range saved.Tokens {
+			charges[token] = int(saved.Grant.Steps[2].BucketKbps*depthMs-saved.MediaBucket.Bits) / 8
 		}
 	}
 	return charges
