@@ -163,3 +163,21 @@ func TestNoDirectiveHasBothAStretchedTTLAndMayDefer(t *testing.T) {
 		}
 	}
 }
+
+func TestModuleThatKeepsAStretchedTTLAfterTheOverloadIsNotCutAndIsRenewed(t *testing.T) {
+	v := newSteadyViewer(player.Module)
+	v.route, v.moduleCount = 1, 0
+	e := v.edges[0]
+	v.report(2*clock.Second, nil)
+	v.report(2*clock.Second, nil)
+	v.advance(2 * clock.Second)
+	e.SetOverloadInterval(v.now, 3100)
+	v.report(0, nil)
+	e.SetOverloadInterval(v.now, 0)
+	if v.advance(4 * clock.Second); e.extensions.get(1).push.grant.Kbps != 4500 {
+		t.Fatalf("the ceiling is %d kbit/s after a TTL of 4 s, expected 4500", e.extensions.get(1).push.grant.Kbps)
+	}
+	if v.report(0, nil); !v.reply.HasDirective {
+		t.Error("the last report before the module's timeout got no renewal")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/policy"
 	"kiwara.example/steer/internal/config/settings"
@@ -91,6 +92,8 @@ type Dispatcher struct {
 	intervalMs float32
 	// longIntervalMs is that of a steady session.
 	longIntervalMs float32
+	// stretchedTTLSeconds is the longest TTL that a reply can have while an overload stretches the interval, and otherwise 0.
+	stretchedTTLSeconds uint8
 	// maxViewerMs bounds the viewer time that one report stands for.
 	maxViewerMs float32
 	slotNumber  clock.Millis
@@ -189,7 +192,10 @@ func (d *Dispatcher) Reconfigure(now clock.Millis, updated *settings.Settings) {
 
 // SetReportInterval sets the expected time between two reports of a session, which an overload stretches.
 func (d *Dispatcher) SetReportInterval(interval clock.Millis) {
-	d.intervalMs = float32(interval)
+	d.intervalMs, d.stretchedTTLSeconds = float32(interval), 0
+	if interval > clock.FromDuration(d.settings.Topology.Deployment.Player.ReportInterval) {
+		d.stretchedTTLSeconds = uint8(numeric.DivideRoundingUp(interval, clock.Second))
+	}
 	d.maxViewerMs = min(4*d.intervalMs, math.MaxUint8*float32(telemetry.EventTimeUnit))
 }
 

@@ -31,7 +31,7 @@ func (d *Dispatcher) getExtensionMs(isLong bool) float32 {
 
 // getUsualGapMs returns the expected time to the session's next report, without an extension. A player may report less often than asked.
 func (d *Dispatcher) getUsualGapMs(s *Session) float32 {
-	return max(d.intervalMs, float32(s.gapMs)-d.getExtensionMs(s.wasGapLong))
+	return max(d.intervalMs, float32(s.stretchedTTLSeconds)*float32(clock.Second), float32(s.gapMs)-d.getExtensionMs(s.wasGapLong))
 }
 
 // getMaxGapMs returns the time within which the session's next report arrives if its last mile works.

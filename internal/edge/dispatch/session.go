@@ -74,6 +74,8 @@ type Session struct {
 	wasPremiumRefused bool
 	// wasGapLong and isNextGapLong mean that the player was given the long interval for its last report, and for its next one.
 	wasGapLong, isNextGapLong bool
+	// stretchedTTLSeconds is Dispatcher.stretchedTTLSeconds at the last report.
+	stretchedTTLSeconds uint8
 }
 
 func (s *Session) setFlag(flag sessionFlags, isSet bool) {
