@@ -208,6 +208,7 @@ func (c *cluster) sendPopReports(client *http.Client, agentAddress string) {
 func (c *cluster) readAdminPage(target string) string {
 	client, err := pki.NewHTTPClient(filepath.Join(c.directory, "secrets"), pki.Admin)
 	require.NoError(c, err)
+	defer client.CloseIdleConnections()
 	response, err := client.Get("http://" + c.adminAddresses[0] + target)
 	require.NoError(c, err)
 	defer response.Body.Close()

@@ -17,10 +17,11 @@ func (s *service) reportCapacity(n *node.Node, core *edge.Edge) {
 	// A player that plays has sent at least two messages in this time, even to an overloaded edge.
 	server.SetEvictionTimeout(2 * core.GetTopology().Deployment.Player.GetMaxReportInterval())
 	isFull := server.IsFull()
-	s.isFull.Store(isFull)
+	wasFull := s.isFull.Swap(isFull)
 	core.SetFull(isFull)
 	severity, text := status.Warning, ""
-	if isFull {
+	// The core compares itself with its peers at its next tick.
+	if isFull && wasFull {
 		text = fmt.Sprintf("is at its limit of %d connections", server.GetLimit())
 		if core.LacksPeerWithRoom() {
 			severity, text = status.Critical, text+", and no peer has room for its new players"
