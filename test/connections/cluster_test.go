@@ -208,8 +208,10 @@ func (c *cluster) sendPopReports(client *http.Client, agentAddress string) {
 func (c *cluster) readAdminPage(target string) string {
 	client, err := pki.NewHTTPClient(filepath.Join(c.directory, "secrets"), pki.Admin)
 	require.NoError(c, err)
-	defer client.CloseIdleConnections()
-	response, err := client.Get("http://" + c.adminAddresses[0] + target)
+	request, err := http.NewRequest(http.MethodGet, "http://"+c.adminAddresses[0]+target, nil)
+	require.NoError(c, err)
+	request.Close = true
+	response, err := client.Do(request)
 	require.NoError(c, err)
 	defer response.Body.Close()
 	page, err := io.ReadAll(response.Body)

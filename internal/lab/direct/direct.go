@@ -51,8 +51,8 @@ type Options struct {
 	SecretsDirectory string
 	// AlwaysTLS means that the edges also serve TLS on a loopback address.
 	AlwaysTLS bool
-	// HasBalancer makes a player's connection end as the balancer of docs/connections.md ends that of a silent edge.
-	HasBalancer bool
+	// IsEdgeDown is that of the plant.World. Unless it is nil, the players connect as through the balancer of docs/connections.md.
+	IsEdgeDown func(topology.NodeID) bool
 	// StartingCeilingKbps ends the manifest of a viewer of time 0 on a PoP without a gate.
 	StartingCeilingKbps uint32
 	// Enqueue has its argument called between CollectReports and MeasureDemand. Any goroutine may call it and OnGatePush.
@@ -87,6 +87,7 @@ type Client struct {
 }
 
 type edgeTarget struct {
+	name             topology.NodeID
 	address, baseURL string
 	dialer           client.Dialer
 	requestSlots     chan struct{}
@@ -119,13 +120,13 @@ func (c *Client) findEdge(name topology.NodeID) *edgeTarget {
 		return target
 	}
 	address := c.Topology.FindNode(name).PublicAddress
-	target := &edgeTarget{address: address, baseURL: "http://" + address, requestSlots: make(chan struct{}, maxSharedRequests)}
+	target := &edgeTarget{name: name, address: address, baseURL: "http://" + address, requestSlots: make(chan struct{}, maxSharedRequests)}
 	if c.AlwaysTLS || !pki.IsPlaintext(address) {
 		target.baseURL = "https://" + address
 		hostName, _, _ := net.SplitHostPort(address)
 		target.dialer = client.NewCheapDialer(c.roots, hostName, &c.handshakeSlot)
 	}
-	if c.HasBalancer {
+	if c.IsEdgeDown != nil {
 		target.dialer.AckTimeout = balancerAckTimeout
 	}
 	c.edges[name] = target

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/sim/plant"
 	"kiwara.example/steer/internal/protocol/player"
@@ -86,5 +87,20 @@ func TestPollThatTheBalancerEndsIsRepeatedAtAnotherEdge(t *testing.T) {
 	v.pollLink = &link{isBusy: true, poll: pendingPoll{isOnIdleConnection: true}}
 	if v.endPollLink(v.pollLink, syscall.ETIMEDOUT); actionCount != 2 || v.pollLink != nil || !v.hasFailed {
 		t.Errorf("the viewer is %+v after %d actions, expected a failure and a new poll", v, actionCount)
+	}
+}
+
+func TestNewPollConnectionAvoidsAFailedEdge(t *testing.T) {
+	actionCount := 0
+	v := &viewer{client: &Client{Options: Options{Enqueue: func(func()) { actionCount++ }, IsEdgeDown: func(topology.NodeID) bool { return true }}}}
+	if v.startPoll(&edgeTarget{}, plant.ReturnAddress{}, nil, nil, nil); actionCount != 2 || v.pollLink != nil {
+		t.Errorf("the viewer is %+v after %d actions, expected a failure and a new poll", v, actionCount)
+	}
+}
+
+func TestSocketThatWasOpeningToTheOldEdgeIsOpenedToTheNewOne(t *testing.T) {
+	v := &viewer{socketLink: &link{edge: &edgeTarget{}, socket: &socketState{}, isBusy: true}}
+	if v.prepareMessage(&edgeTarget{}); !v.opensSocket || v.socketLink != nil {
+		t.Errorf("the viewer is %+v, expected that its next report opens a socket", v)
 	}
 }

@@ -47,7 +47,7 @@ func (p *playerProcess) openEdgeLink(ctx context.Context, world *plant.World) (_
 	l := &directLink{}
 	l.client, err = direct.New(ctx, direct.Options{
 		Topology: world.Topology, SecretsDirectory: p.SecretsDirectory, AlwaysTLS: p.AlwaysTLS,
-		StartingCeilingKbps: p.Scenario.ComputeStartingCeiling(), HasBalancer: p.Scenario.Player.LoadBalancer,
+		StartingCeilingKbps: p.Scenario.ComputeStartingCeiling(), IsEdgeDown: world.IsEdgeDown,
 		Enqueue: l.enqueue, OnGatePush: func(push edge.GatePush) { l.addPushes(relay.Pushes{ToGates: []edge.GatePush{push}}) },
 	})
 	if err != nil {
