@@ -12,6 +12,21 @@ func (e *Edge) getLongInterval() clock.Millis {
 	return clock.FromDuration(e.env.Settings.Topology.Deployment.Player.GetLongReportInterval())
 }
 
+// getHeldInterval returns the interval at which the player of s may be reporting, which can be longer than the edge's present one.
+func (e *Edge) getHeldInterval(s *session) clock.Millis {
+	return max(e.getReportInterval(), s.dispatch.GetStretchedTTL())
+}
+
+// recordTTL follows each decision on report. Only a module with a socket gets no reply without a grant.
+func (e *Edge) recordTTL(now clock.Millis, s *session, report *player.Report, directive *player.Directive) {
+	if report.Flags&player.AcceptsPush == 0 || directive.Ceiling.Kbps != 0 {
+		e.dispatcher.RecordReply(&s.dispatch)
+	}
+	if ttl := s.dispatch.GetStretchedTTL(); ttl != 0 && !s.charge.IsWandering(now) {
+		s.charge.ExpectReport(now, ttl)
+	}
+}
+
 // allowsLongInterval excludes a session whose reports go to any edge, since each of those counts it for one interval, and one whose
 // ceiling a shortage of credit has shortened.
 func (e *Edge) allowsLongInterval(now clock.Millis, s *session, report *player.Report, directive *player.Directive) bool {

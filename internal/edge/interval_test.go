@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/roletest"
@@ -164,20 +166,37 @@ func TestNoDirectiveHasBothAStretchedTTLAndMayDefer(t *testing.T) {
 	}
 }
 
-func TestModuleThatKeepsAStretchedTTLAfterTheOverloadIsNotCutAndIsRenewed(t *testing.T) {
-	v := newSteadyViewer(player.Module)
-	v.route, v.moduleCount = 1, 0
-	e := v.edges[0]
-	v.report(2*clock.Second, nil)
-	v.report(2*clock.Second, nil)
-	v.advance(2 * clock.Second)
-	e.SetOverloadInterval(v.now, 3100)
-	v.report(0, nil)
-	e.SetOverloadInterval(v.now, 0)
-	if v.advance(4 * clock.Second); e.extensions.get(1).push.grant.Kbps != 4500 {
-		t.Fatalf("the ceiling is %d kbit/s after a TTL of 4 s, expected 4500", e.extensions.get(1).push.grant.Kbps)
-	}
-	if v.report(0, nil); !v.reply.HasDirective {
-		t.Error("the last report before the module's timeout got no renewal")
-	}
+// The module follows web/player: it keeps the TTL of its last directive, and drops its socket one TTL before a ceiling ends that
+// should have been renewed.
+func TestModuleKeepsItsSocketAndCeilingWhileTheIntervalStretchesAndRelaxes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		v := newSteadyViewer(player.Module)
+		v.route, v.moduleCount = 1, 0
+		e := v.edges[0]
+		ttl, timeoutAt := 2*clock.Second, v.now+8*clock.Second
+		for range 12 {
+			// A report of trouble comes early, and is answered even without a grant.
+			isEarly := rapid.IntRange(0, 4).Draw(t, "isEarly") == 0
+			delay := ttl
+			if isEarly {
+				delay = 600
+			}
+			e.SetOverloadInterval(v.now, rapid.SampledFrom([]clock.Millis{0, 0, 2100, 3100, 4300}).Draw(t, "interval during the gap"))
+			v.advance(delay)
+			_, s := e.sessions.locate(1)
+			extended := e.extensions.get(1)
+			isCounted := s.charge.GetUsedKbps() != 0 && s.isWatching(v.now, e.getInactivityLimit(v.now))
+			if v.now > timeoutAt || extended.push.grant.Kbps != 4500 || extended.gate.ceilingUntil <= v.now || !isCounted {
+				t.Fatalf("at %d, with a TTL of %d ms and a timeout at %d, the grant is %+v, the gate has %+v, and counted is %t",
+					v.now, ttl, timeoutAt, extended.push.grant, extended.gate, isCounted)
+			}
+			e.SetOverloadInterval(v.now, rapid.SampledFrom([]clock.Millis{0, 0, 2100, 3100, 4300}).Draw(t, "interval at the report"))
+			if v.report(0, nil); v.reply.HasDirective || isEarly {
+				ttl, timeoutAt = v.reply.TTL, v.now+12*clock.Second
+				if until := v.state.Ceiling.CeilingUntil; until-v.now > 2*ttl+player.ReplyTimeout {
+					timeoutAt = until - ttl
+				}
+			}
+		}
+	})
 }

@@ -52,8 +52,6 @@ type pushState struct {
 	grantedAt, movedAt clock.Millis
 	// reportedAt is the time of the session's last report before grant.
 	reportedAt clock.Millis
-	// interval is the report interval at the last reply with a grant. A module keeps that reply's TTL until the next one.
-	interval clock.Millis
 	// returnedAt is when a player that polls last came back from another edge, or 0.
 	returnedAt clock.Millis
 }
@@ -116,7 +114,7 @@ func (e *Edge) isDirectiveRedundant(now clock.Millis, s *session, state *pushSta
 		// A renewal must also precede the time from which Grant.RungAfterReply counts the ceiling as expired.
 		ceilingUntil -= 2 * player.ReplyTimeout
 	}
-	return isUnchanged && isHeld && hasReducedStep && !isRenewalDue(now, ceilingUntil, max(e.getReportInterval(), state.interval))
+	return isUnchanged && isHeld && hasReducedStep && !isRenewalDue(now, ceilingUntil, e.getHeldInterval(s))
 }
 
 // limitByPush keeps a session that may not rise at or below the last ceiling, which its report may not echo yet. A later
@@ -169,12 +167,9 @@ func (e *Edge) recordDirective(now clock.Millis, s *session, report *player.Repo
 	}
 	if directive.Ceiling.Kbps != 0 {
 		extended.push.recordGrant(now, s, directive.Ceiling)
-		if !e.request.IsReview {
-			extended.push.interval = e.getReportInterval()
-		}
 	}
 	if isGated && directive.Ceiling.Kbps != 0 {
-		e.queueGatePush(&extended.gate, push, max(e.getReportInterval(), clock.Millis(directive.ReportAfterMs)))
+		e.queueGatePush(&extended.gate, push, max(e.getHeldInterval(s), clock.Millis(directive.ReportAfterMs)))
 	}
 	// The report of a session that is moving describes the path that it leaves.
 	if path == report.Path && extended.push.grant.Kbps != 0 && !extended.push.mayHaveCrossedMove(now, s, report) {

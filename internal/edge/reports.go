@@ -112,6 +112,7 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 			e.recordDirective(now, s, report, directive, proposal.ReviewAt)
 		}
 	}
+	e.recordTTL(now, s, report, directive)
 	e.tokens.isJoining = false
 	isWaiting := report.Path == topology.NoPop && directive.MoveTo == topology.NoPop
 	if isWaiting {

@@ -38,6 +38,8 @@ type viewerState struct {
 func (s *session) isWatching(now, inactiveBefore clock.Millis) bool {
 	if s.playback.isPassive && s.playback.path != topology.NoPop {
 		inactiveBefore -= polling.GateRenewalInterval
+	} else if ttl := s.dispatch.GetStretchedTTL(); ttl != 0 {
+		inactiveBefore = min(inactiveBefore, now-3*ttl/2)
 	} else if s.dispatch.HasLongInterval() {
 		inactiveBefore -= (now - inactiveBefore) / 2
 	}

@@ -13,6 +13,14 @@ const minWitnessCount = 50
 // HasLongInterval reports whether the session's next report may take the long interval.
 func (s *Session) HasLongInterval() bool { return s.isNextGapLong }
 
+// GetStretchedTTL returns 0, or the longest TTL of an overload that the player may hold. A module keeps one until its next directive.
+func (s *Session) GetStretchedTTL() clock.Millis {
+	return clock.Millis(s.stretchedTTLSeconds) * clock.Second
+}
+
+// RecordReply notes that the player gets a reply to its last report, whose TTL replaces any earlier one.
+func (d *Dispatcher) RecordReply(s *Session) { s.stretchedTTLSeconds = d.stretchedTTLSeconds }
+
 // ExtendInterval follows a Decide that has found the session steady, if the player is told to use the long interval. It returns the
 // time that replaces Proposal.ReviewAt.
 func (d *Dispatcher) ExtendInterval(now clock.Millis, s *Session, r *Request) (reviewAt clock.Millis) {
@@ -31,7 +39,7 @@ func (d *Dispatcher) getExtensionMs(isLong bool) float32 {
 
 // getUsualGapMs returns the expected time to the session's next report, without an extension. A player may report less often than asked.
 func (d *Dispatcher) getUsualGapMs(s *Session) float32 {
-	return max(d.intervalMs, float32(s.stretchedTTLSeconds)*float32(clock.Second), float32(s.gapMs)-d.getExtensionMs(s.wasGapLong))
+	return max(d.intervalMs, float32(s.GetStretchedTTL()), float32(s.gapMs)-d.getExtensionMs(s.wasGapLong))
 }
 
 // getMaxGapMs returns the time within which the session's next report arrives if its last mile works.

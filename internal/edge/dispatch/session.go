@@ -74,7 +74,7 @@ type Session struct {
 	wasPremiumRefused bool
 	// wasGapLong and isNextGapLong mean that the player was given the long interval for its last report, and for its next one.
 	wasGapLong, isNextGapLong bool
-	// stretchedTTLSeconds is Dispatcher.stretchedTTLSeconds at the last report.
+	// stretchedTTLSeconds is 0, or the longest TTL of an overload that the player may hold.
 	stretchedTTLSeconds uint8
 }
 
