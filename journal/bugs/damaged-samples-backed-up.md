@@ -9,7 +9,7 @@ A list of all files showed more of the kind: `verify` skipped `history/`, `minut
 A running ledger checks `samples.log`, `history/` and `minutes/`. A starting one keeps the valid frames behind the damage, so different damage on all replicas loses nothing.
 `durable.FileSet` writes the small files, and rewrites one that is damaged or whose write failed. That also stores a freeze that met a full disk.
 
-**Not covered.** A `samples.log` that is cut short or deleted while no node runs looks whole. A started ledger refills it from its peers, and a backup [now has its size](shortened-samples-in-a-backup.md).
+**Not covered.** A `samples.log` that is cut short or deleted while no node runs looks whole. A started ledger refills it from its peers, and a backup [now has its digest](shortened-samples-in-a-backup.md).
 The state files of `steer gate` and `steer pop-reporter` are JSON without a checksum, and the playlist standby's is checked only at its start. No node or backup has them.
 
 **Cost.** A ledger reads at most 10 MB/s of samples and 2 MB/s of minutes, from the page cache if they are there. A backup reads `minutes/`, up to 8 GB.

@@ -84,7 +84,7 @@ func (d Directory) runOnGroups(operation func(group uint32) (audit.Summary, erro
 func (d Directory) Verify() ([]Result, error) {
 	results, err := d.verifyAuditLogs()
 	return results, errors.Join(err, replica.VerifyStore(d.FileSystem, d.Path, d.listLeftShards()), d.verifyFrames(datadir.LogSamplesFile),
-		d.verifyLogSamplesSize(), d.verifySmallFiles())
+		d.verifyLogSamplesDigest(), d.verifySmallFiles())
 }
 
 // listLeftShards returns the shards that a controller's stored settings place on other nodes. verifySmallFiles reports

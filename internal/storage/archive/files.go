@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -84,15 +85,15 @@ func (d Directory) verifyMinute(path string) error {
 
 // copyLogSamples copies any damage too, so that a restore refuses the backup.
 func (d Directory) copyLogSamples(destination Directory) error {
-	if err := d.verifyLogSamplesSize(); err != nil {
+	if err := d.verifyLogSamplesDigest(); err != nil {
 		return err
 	}
 	content, err := durable.ReadFile(d.FileSystem, filepath.Join(d.Path, datadir.LogSamplesFile))
 	if err != nil {
 		return ignoreMissing(err)
 	}
-	size := wrapperspb.Int64(int64(len(content)))
-	if err := durable.WriteMessage(destination.FileSystem, filepath.Join(destination.Path, datadir.LogSamplesSizeFile), size); err != nil {
+	digest := sha256.Sum256(content)
+	if err := durable.WriteMessage(destination.FileSystem, filepath.Join(destination.Path, datadir.LogSamplesDigestFile), wrapperspb.Bytes(digest[:])); err != nil {
 		return err
 	}
 	if err := durable.WriteFile(destination.FileSystem, filepath.Join(destination.Path, datadir.LogSamplesFile), content); err != nil {
@@ -101,16 +102,16 @@ func (d Directory) copyLogSamples(destination Directory) error {
 	return destination.verifyFrames(datadir.LogSamplesFile)
 }
 
-// verifyLogSamplesSize accepts any size in a data directory, and in a backup of an earlier release.
-func (d Directory) verifyLogSamplesSize() error {
-	var expected wrapperspb.Int64Value
-	if err := durable.ReadMessage(d.FileSystem, filepath.Join(d.Path, datadir.LogSamplesSizeFile), &expected); err != nil {
+// verifyLogSamplesDigest accepts any content in a data directory, and in a backup of an earlier release.
+func (d Directory) verifyLogSamplesDigest() error {
+	var expected wrapperspb.BytesValue
+	if err := durable.ReadMessage(d.FileSystem, filepath.Join(d.Path, datadir.LogSamplesDigestFile), &expected); err != nil {
 		return ignoreMissing(err)
 	}
 	path := filepath.Join(d.Path, datadir.LogSamplesFile)
 	content, err := durable.ReadFile(d.FileSystem, path)
-	if ignoreMissing(err) == nil && int64(len(content)) != expected.Value {
-		return fmt.Errorf("%s: %w: it has %d bytes, and %s expects %d", path, durable.ErrDamaged, len(content), datadir.LogSamplesSizeFile, expected.Value)
+	if digest := sha256.Sum256(content); ignoreMissing(err) == nil && !bytes.Equal(digest[:], expected.Value) {
+		return fmt.Errorf("%s: %w: its %d bytes do not match %s", path, durable.ErrDamaged, len(content), datadir.LogSamplesDigestFile)
 	}
 	return ignoreMissing(err)
 }
@@ -122,7 +123,7 @@ func mergeLogSamples(fileSystem vfs.FS, paths []string) ([]byte, error) {
 	for _, path := range paths {
 		backup := Directory{fileSystem, path}
 		frames, err := backup.readFrames(datadir.LogSamplesFile)
-		if err = errors.Join(err, backup.verifyLogSamplesSize()); err != nil {
+		if err = errors.Join(err, backup.verifyLogSamplesDigest()); err != nil {
 			return nil, err
 		}
 		merged = append(merged, frames...)

@@ -67,7 +67,7 @@ func TestRestoreRefusesDamagedLogSamplesBeforeItWrites(t *testing.T) {
 		t.Errorf("the backup gives the error %v and the restore %v, expected %v", backupErr, err, durable.ErrDamaged)
 	}
 	require.NoError(t, image.Remove(filepath.Join("/backup", datadir.LogSamplesFile)))
-	require.NoError(t, image.Remove(filepath.Join("/backup", datadir.LogSamplesSizeFile)))
+	require.NoError(t, image.Remove(filepath.Join("/backup", datadir.LogSamplesDigestFile)))
 	_, err := Directory{image, "/data"}.Restore(options)
 	require.NoError(t, err)
 }
@@ -81,20 +81,20 @@ func TestShortenedLogSamplesOfABackupAreDamage(t *testing.T) {
 	options := RestoreOptions{
 		Topology: c.GetTopology(), Self: c.GetTopology().FindNode("ledger-1"), DeploymentID: c.GetDeploymentID(), Now: 1, BackupPaths: []string{"/backup"},
 	}
-	const deleted = -1
-	for _, size := range []int{len(content), len(content) - 1, len(frame), 0, deleted} {
+	zeroed := append(bytes.Clone(frame), make([]byte, len(frame))...)
+	for _, replacement := range [][]byte{content, content[:len(content)-1], frame, zeroed, {}, nil} {
 		backup, path := Directory{disk.New(), "/backup"}, filepath.Join("/backup", datadir.LogSamplesFile)
 		_, err := source.BackUp(backup)
 		require.NoError(t, errors.Join(err, backup.FileSystem.Remove(path)))
-		if size != deleted {
-			require.NoError(t, durable.WriteFile(backup.FileSystem, path, content[:size]))
+		if replacement != nil {
+			require.NoError(t, durable.WriteFile(backup.FileSystem, path, replacement))
 		}
 		_, verifyErr := backup.Verify()
 		_, copyErr := backup.BackUp(Directory{disk.New(), "/copy"})
 		_, restoreErr := Directory{backup.FileSystem, "/data"}.Restore(options)
 		for _, err := range []error{verifyErr, copyErr, restoreErr} {
-			if isWhole := size == len(content); isWhole != (err == nil) || !isWhole && !errors.Is(err, durable.ErrDamaged) {
-				t.Errorf("with %d of %d bytes, the error is %v", size, len(content), err)
+			if isWhole := bytes.Equal(replacement, content); isWhole != (err == nil) || !isWhole && !errors.Is(err, durable.ErrDamaged) {
+				t.Errorf("with %x in place of %x, the error is %v", replacement, content, err)
 			}
 		}
 	}

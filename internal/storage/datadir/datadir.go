@@ -45,8 +45,8 @@ const (
 	LogSamplesFile = "samples.log"
 )
 
-// LogSamplesSizeFile is only in a backup. It has the size of LogSamplesFile, which would look whole if it were cut short.
-const LogSamplesSizeFile = "samples-size.pb"
+// LogSamplesDigestFile is only in a backup. It has the SHA-256 of LogSamplesFile, which would look whole without its end, or with zeros there.
+const LogSamplesDigestFile = "samples-digest.pb"
 
 // The files of these directories of a ledger have the suffix MessageSuffix.
 const (
