@@ -229,3 +229,32 @@ func TestPaidBytesAreNoOverheadAfterACut(t *testing.T) {
 		}
 	}
 }
+
+// Restored shards have no slice and at first send no batches, so each edge asks them in turn, and several report its sessions at once.
+func TestResumeCountsTheAudienceOnceAfterARestoreOfAllShards(t *testing.T) {
+	for _, resumeSeconds := range []float64{66, 67, 68} {
+		t.Run(fmt.Sprint("resumeSeconds=", resumeSeconds), func(t *testing.T) {
+			t.Parallel()
+			options := newUngatedOptions(player.Module, 200, 2500)
+			options.window, options.shardCount = time.Hour, 2
+			w := newWorld(t, options)
+			w.beforeSend = w.addNewestBaselines
+			w.runUntil(50)
+			restored := w.ledgers[0]
+			oldDisk := restored.disk.CopyAfterPowerLoss(0)
+			w.runUntil(60)
+			expected := restored.core.GetState().GetAudienceRate()
+			w.stopLedger(restored)
+			restored.disk = oldDisk
+			w.startLedger(restored)
+			for _, s := range w.shards {
+				s.state, s.proposed, s.batchesFrom = nil, nil, origin+70*clock.Second
+				w.startShard(s)
+			}
+			w.runUntil(resumeSeconds)
+			require.NoError(t, w.proposeResume(restored.core))
+			w.runUntil(100)
+			requireWithin(t, "reserved floors / those before the restore", float64(restored.core.GetState().GetAudienceRate())/float64(expected), 1, 1.05)
+		})
+	}
+}

@@ -12,6 +12,9 @@ func (l *Ledger) GetState() *State { return l.state }
 // GetRoundAt returns the time of the last applied round.
 func (s *State) GetRoundAt() clock.Millis { return s.roundAt }
 
+// GetAudienceRate returns Round.AudienceRate of the last applied round.
+func (s *State) GetAudienceRate() money.Rate { return s.audienceRate }
+
 // ComputeBounds returns what s claims of instant, which follows its last round: the highest spend rate of all
 // directives, and the most that the window's bill and the backlog sum to, unreported failures aside.
 func (s *State) ComputeBounds(instant clock.Millis) (rate money.Rate, spent money.Fractional) {
