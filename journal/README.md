@@ -24,6 +24,7 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [A PoP's spend from its counter, its logs and its estimates](pop-spend.md)
 - [Seats without the ledger](standing-rate.md)
 - [The money of ceiling groups](group-money.md)
+- [The money of paused manifests](paused-manifests.md)
 
 ## The deleted budget design
 

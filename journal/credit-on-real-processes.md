@@ -40,3 +40,12 @@ The last fix ends a long double count, but recounts of the floors remain. On rea
 
 `steer up` played the first 62 minutes of `scenarios/match.yaml`, with a pause of 6 minutes, for 1,000 viewers at 18c636d6. It refused 0.05% of the joins, stalled for
 775 ppm of the time, and billed 71.1% of the cap.
+
+## Two thin margins
+
+**`TestGatedPlayersUnderFaults`** has taken 6 to 60 s to recover in 30 runs, and once 111 s of its 120. In one traced run of 51 s, the kill of all nodes at 170 s left the dead edges' seats reserved for 75 s. They then counted
+as joiners' floors for 45 s more: a third of the cap's rate, until 291 s. With the silent floors, that leaves a window of 30 s enough for the required mean rung only near its end. So the recovery comes in steps of a window,
+and the cause ends about 90 s after the nodes are ready. That is `repeated_kills_strand_credit`. The run of 111 s has no record.
+
+**`TestRestoreAndRollingRestartNearTheCap`** billed 0.851 to 0.889 in 30 runs, and less the later the resume was. The lost slices stay reserved for 50 s after it, so almost half of the cap is left for the last minute, when most
+viewers play the top rung. Of the rest, 6 to 7% is the tokens in the buckets and 2% the resume's bound of the spend. The trace also found [an audience that counted three times](bugs/resume-counts-audience-at-each-shard.md).

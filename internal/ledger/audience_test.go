@@ -96,7 +96,37 @@ func TestPausedPassivePlayersExceedTheCapByAtMostTheirManifests(t *testing.T) {
 	}, func(w *world) {
 		requireWithin(w.t, "spend ratio after the resumption", w.computeSpendRatio(18), 0.5, 1)
 	})
-	requireWithin(t, "spend ratio", spendRatio, 0, min(1.8, 1+pausedShare))
+	requireWithin(t, "spend ratio", spendRatio, 0, min(1.5, 1+pausedShare))
+}
+
+// The first audience reserves 0.75 of the cap. As many join during its pause, and all then play on.
+func TestJoinersDoNotTakeTheManifestsOfPausedPlayers(t *testing.T) {
+	for name, kind := range map[string]player.Kind{"standard": player.Standard, "passive": player.Passive} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := newUngatedOptions(kind, 100, 6000)
+			options.window = 4 * time.Minute
+			options.edit = func(d *config.Deployment) { d.Regions[0].ExpectedViewers = options.viewerCount }
+			w := newWorld(t, options)
+			w.afterStep = func() {
+				for _, v := range w.viewers {
+					v.reachesNoEdge = kind == player.Passive && v.path != topology.NoPop
+				}
+			}
+			w.runUntil(140)
+			w.setPausedShare(1)
+			for seconds := 170.0; seconds < 220; seconds++ {
+				w.runUntil(seconds)
+				w.addViewers(2)
+			}
+			w.runUntil(240)
+			w.setPausedShare(0)
+			w.runUntil(480)
+			requireWithin(t, "playing viewers", float64(w.countPlaying()), 115, 200)
+			// The ledger expects some passive players to have left before the pause, and here none does.
+			requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.85, map[player.Kind]float64{player.Standard: 1, player.Passive: 1.01}[kind])
+		})
+	}
 }
 
 func TestRepeatedKillsOfIdleEdgesReserveLittle(t *testing.T) {

@@ -92,7 +92,19 @@ func TestRestoreKeepsTheManifestFloorsOfARestartedEdge(t *testing.T) {
 	}, func(w *world) { requireWithin(w.t, "spend ratio", w.computeSpendRatio(1), 0.5, 1) })
 }
 
-// The cap pays for the floors of both tabs for the whole window.
+// The cap pays for the floors of both tabs for the whole window, and the edges follow the spend price.
+func TestSecondTabsStayWithinAPacedCap(t *testing.T) {
+	options := newFieldOptions(2*time.Minute, 1600)
+	options.viewerCount, options.kinds = 100, []player.Kind{player.Standard}
+	w := newWorld(t, options)
+	w.sizeFactor = peakRatio
+	w.runUntil(30)
+	w.addSecondTabs()
+	w.runUntil(120)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1)
+}
+
+// The same cap, of which the edges take all that they can before the tabs open.
 func TestSecondTabsStayWithinATightCap(t *testing.T) {
 	options := newFieldOptions(2*time.Minute, 1600)
 	options.viewerCount, options.kinds = 100, []player.Kind{player.Standard}
