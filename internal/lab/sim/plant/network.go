@@ -79,10 +79,11 @@ func (p *partition) sendSocketReport(index int32) {
 		return
 	}
 	step := p.drawArrivalStep(&c.uplinkStep)
-	if c.deferred.IsDeferred {
+	// A telemetry_loss event spares no sample that is sent during it.
+	if c.deferred.IsDeferred && !p.telemetry.affects(p.viewers[index].cohort) {
 		p.network.reports.schedule(step, transit[player.Report]{message.sender, c.deferred})
-		c.deferred.IsDeferred = false
 	}
+	c.deferred.IsDeferred = false
 	p.network.reports.schedule(step, message)
 }
 

@@ -57,6 +57,12 @@ func (f *telemetryFilter) computeLoss(cohort uint16) (keepProbability float64, d
 	return keepProbability, delay, retention
 }
 
+// affects reports whether measurements of cohort are lost or delayed now.
+func (f *telemetryFilter) affects(cohort uint16) bool {
+	keepProbability, delay, _ := f.computeLoss(cohort)
+	return keepProbability < 1 || delay > 0
+}
+
 // filter removes the measurements of report or replaces them with older ones, and returns their time.
 func (f *telemetryFilter) filter(index int32, cohort uint16, report *player.Report, now clock.Millis, random *rand.Rand) clock.Millis {
 	keepProbability, delay, retention := f.computeLoss(cohort)
