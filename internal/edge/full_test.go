@@ -14,8 +14,8 @@ func TestFullEdgeGivesWayOnlyWhileAPeerHasRoom(t *testing.T) {
 	f := newRegionFixture(roletest.NewDeployment())
 	v := f.join(player.Module)
 	for _, isFull := range [][2]bool{{true, false}, {true, true}, {false, true}, {false, false}} {
-		f.edges[0].SetFull(isFull[0])
-		f.edges[1].SetFull(isFull[1])
+		f.edges[0].SetCapacity(isFull[0], false)
+		f.edges[1].SetCapacity(isFull[1], false)
 		v.play(0, 2)
 		for index, e := range f.edges {
 			expected := isFull[index] && !isFull[1-index]
@@ -33,7 +33,7 @@ func TestFullEdgeGivesWayOnlyWhileAPeerHasRoom(t *testing.T) {
 func TestFullEdgeStaysReadyBesideAWorsePeerWithRoom(t *testing.T) {
 	f := newRegionFixture(roletest.NewDeployment())
 	e := f.edges[0]
-	e.SetFull(true)
+	e.SetCapacity(true, false)
 	own, pops := health{true, true, true}, e.tokens.listGrantedPops(f.now)
 	for description, edit := range map[string]func(*message.EdgeHealth){
 		"is as healthy":  func(*message.EdgeHealth) {},
@@ -50,6 +50,18 @@ func TestFullEdgeStaysReadyBesideAWorsePeerWithRoom(t *testing.T) {
 		}
 		if e.peers.hasPeerWithRoom(f.now+cutOffTimeout+clock.Second, own, pops) {
 			t.Errorf("hasPeerWithRoom is true for a silent peer that %s", description)
+		}
+	}
+}
+
+func TestUnreadyPeerHasNoRoom(t *testing.T) {
+	f := newRegionFixture(roletest.NewDeployment())
+	f.edges[0].SetCapacity(true, false)
+	for _, isPeerUnready := range []bool{false, true} {
+		f.edges[1].SetCapacity(false, isPeerUnready)
+		f.advance(3 * clock.Second)
+		if peers := f.edges[0].ListPeersWithRoom(f.now); (len(peers) == 0) != isPeerUnready || (f.getUnreadyReason(0) == "") != isPeerUnready {
+			t.Errorf("while the peer is unready: %t, the peers with room are %v, and the unready reason is %q", isPeerUnready, peers, f.getUnreadyReason(0))
 		}
 	}
 }

@@ -57,10 +57,11 @@ type peerTracker struct {
 	isolatedSince clock.Millis
 	// hasWrongClock is the last argument of SetWrongClock.
 	hasWrongClock bool
-	// isFull is the last argument of SetFull. fullerSince is the time since which it is set while hasPeerWithRoom holds, or 0.
-	isFull      bool
-	fullerSince clock.Millis
-	handover    handover
+	// isFull and isUnready are the last arguments of SetCapacity. fullerSince is the time since which isFull is set while
+	// hasPeerWithRoom holds, or 0.
+	isFull, isUnready bool
+	fullerSince       clock.Millis
+	handover          handover
 }
 
 type peer struct {
@@ -125,7 +126,7 @@ func (p *peerTracker) update(now clock.Millis, own health, grantedPops []uint32,
 		p.sentAt = now
 		p.sendToAll(&message.EdgeHealth{
 			HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasCredit: own.hasCredit, GrantedPops: grantedPops,
-			IsStarting: p.handover.isStarting, IsDraining: p.handover.isDraining, IsFull: p.isFull,
+			IsStarting: p.handover.isStarting, IsDraining: p.handover.isDraining, IsFull: p.isFull || p.isUnready,
 			Clock: uint32(clocks.Own), ObservedClocks: clocks.observed.ListClocks(),
 			RenewedSessions: handler.TakeRenewedSessions(), GroupsCompleteUntilMs: leases.listGroupProgress(),
 		})
@@ -226,8 +227,25 @@ func (e *Edge) SendToPeers(payload proto.Message) { e.peers.sendToAll(payload) }
 // SetWrongClock says whether the edge's clock is proven to disagree with most nodes, among them a peer.
 func (e *Edge) SetWrongClock(hasWrongClock bool) { e.peers.hasWrongClock = hasWrongClock }
 
-// SetFull says whether the edge is at its limit of connections.
-func (e *Edge) SetFull(isFull bool) { e.peers.isFull = isFull }
+// SetCapacity says whether the edge is at its limit of connections, and whether it fails its readiness check for any reason. No full
+// peer gives way to it in either case.
+func (e *Edge) SetCapacity(isFull, isUnready bool) {
+	e.peers.isFull, e.peers.isUnready = isFull, isUnready
+}
+
+// ListPeersWithRoom returns the peers that are known to be ready for a redirected player. It returns none while the edge may be cut off,
+// because the best peer may then be one that it does not hear.
+func (e *Edge) ListPeersWithRoom(now clock.Millis) (peers []topology.NodeID) {
+	if e.tokens.lacksMostAgents(now, suspicionTimeout) {
+		return nil
+	}
+	for _, other := range e.peers.peers {
+		if other.isAvailable(now) && !other.report.IsFull {
+			peers = append(peers, other.id)
+		}
+	}
+	return peers
+}
 
 // LacksPeerWithRoom reports whether a full edge had no peer to give way to at its last tick.
 func (e *Edge) LacksPeerWithRoom() bool { return e.peers.fullerSince == 0 }

@@ -135,16 +135,22 @@ func cutOrigin(url []byte) []byte {
 	return url
 }
 
-// findPeerURL returns the base URL of the edge after this one in cohort's region, or "" if there is no other.
-func (c *catalog) findPeerURL(cohort topology.CohortID) string {
+// findPeerURL returns the base URL of the next edge after this one in cohort's region that is among preferred, or else of the next
+// one at all, or "" if there is no other.
+func (c *catalog) findPeerURL(cohort topology.CohortID, preferred []topology.NodeID) (url string) {
 	edges := c.topology.Regions[cohort.Region()].Edges
 	selfIndex := slices.Index(edges, c.self)
 	for offset := range edges {
-		if id := edges[(selfIndex+1+offset)%len(edges)]; id != c.self && c.topology.FindNode(id).PublicAddress != "" {
-			return pki.BuildBaseURL(c.topology.FindNode(id).PublicAddress)
+		id := edges[(selfIndex+1+offset)%len(edges)]
+		isPreferred := slices.Contains(preferred, id)
+		if id == c.self || url != "" && !isPreferred || c.topology.FindNode(id).PublicAddress == "" {
+			continue
+		}
+		if url = pki.BuildBaseURL(c.topology.FindNode(id).PublicAddress); isPreferred || len(preferred) == 0 {
+			break
 		}
 	}
-	return ""
+	return url
 }
 
 // IsTrustedProxy reports whether the current settings list address in audience.trusted_proxies.

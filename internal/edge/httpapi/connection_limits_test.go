@@ -13,8 +13,12 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"kiwara.example/steer/internal/config/settings"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/pki"
 )
 
 // rawClient is one HTTP/1.1 connection.
@@ -91,5 +95,22 @@ func TestEdgeAboveItsLimitAnswersAFurtherPlayerOnceAndKeepsOtherClients(t *testi
 	_, _, _, err := ws.Dial(t.Context(), "ws://"+address+SocketPath+"?token="+v.token)
 	if !errors.Is(err, ws.StatusError(http.StatusServiceUnavailable)) {
 		t.Errorf("a further WebSocket got %v, expected the status 503", err)
+	}
+}
+
+func TestRedirectionSkipsThePeersWithoutRoom(t *testing.T) {
+	deployment := roletest.NewDeployment()
+	third := deployment.Nodes[1]
+	third.Name = "edge-3"
+	deployment.Nodes = append(deployment.Nodes, third)
+	for index := range deployment.Nodes {
+		deployment.Nodes[index].PublicAddress = deployment.Nodes[index].Name + ":443"
+	}
+	c := &catalog{self: "edge-1", topology: settings.NewInitial(deployment).Topology}
+	for _, test := range []struct {
+		preferred []topology.NodeID
+		expected  string
+	}{{nil, "edge-2"}, {[]topology.NodeID{"edge-3"}, "edge-3"}, {[]topology.NodeID{"edge-3", "edge-2"}, "edge-2"}, {[]topology.NodeID{"elsewhere"}, "edge-2"}} {
+		expectEqual(t, fmt.Sprint("the peer among ", test.preferred), c.findPeerURL(0, test.preferred), pki.BuildBaseURL(test.expected+":443"))
 	}
 }

@@ -97,7 +97,7 @@ func isProxyParameter(parameter string) bool {
 func (s *Server) appendReloadURI(body []byte, c *catalog, target reloadTarget, p *polling.Poll) []byte {
 	var peerURL string
 	if p.UsePeer && !target.isProxied && !s.options.BehindBalancer {
-		peerURL = c.findPeerURL(p.State.Cohort)
+		peerURL = c.findPeerURL(p.State.Cohort, *s.peersWithRoom.Load())
 	}
 	body = append(body, peerURL...)
 	if peerURL == "" {

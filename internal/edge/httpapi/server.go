@@ -97,6 +97,8 @@ type Server struct {
 
 	catalog      atomic.Pointer[catalog]
 	catalogMutex sync.Mutex
+	// peersWithRoom is the last argument of SetPeersWithRoom.
+	peersWithRoom atomic.Pointer[[]topology.NodeID]
 	// loopHandlers is indexed by connection.Loop.Index.
 	loopHandlers []*loopHandler
 }
@@ -113,8 +115,12 @@ func New(options Options) *Server {
 		gates:   newGateHub(options),
 	}
 	s.catalog.Store(newCatalog(&s.options))
+	s.SetPeersWithRoom(nil)
 	return s
 }
+
+// SetPeersWithRoom sets the edges that a redirection prefers. It retains peers.
+func (s *Server) SetPeersWithRoom(peers []topology.NodeID) { s.peersWithRoom.Store(&peers) }
 
 // Mount adds the server's routes to mux.
 func (s *Server) Mount(mux *http.ServeMux) {

@@ -115,7 +115,7 @@ func (s *service) finishTick(now clock.Millis, n *node.Node) {
 		s.startServing()
 	}
 	s.deliverPushes(now, core)
-	s.reportCapacity(n, core)
+	s.reportCapacity(now, n, core)
 	s.regulateProcessors()
 	n.SetProblem(status.KindJoinsRejected, status.Critical, s.players.DescribeJoinRejections(now.Time()))
 	n.SetProblem(status.KindPlaylistsUnshared, status.Warning, s.playlists.DescribeProblem())

@@ -39,9 +39,30 @@ func (s *socketSchedule) delayReconnect(now time.Time) {
 	s.reconnectAt = now.Add(s.backoff/2 + rand.N(s.backoff))
 }
 
+var errEdgeDown = errors.New("the edge has failed the balancer's checks")
+
+// avoidFailedEdge reports whether it has redispatched the message of l, which has no connection. A balancer gives no new connection to
+// an edge that has failed its checks, unless all have.
+func (v *viewer) avoidFailedEdge(l *link) bool {
+	isEdgeDown := v.client.IsEdgeDown
+	if v.isRedispatched = !v.isRedispatched && isEdgeDown != nil && isEdgeDown(l.edge.name); v.isRedispatched {
+		v.redispatchMessage(l, errEdgeDown)
+	}
+	return v.isRedispatched
+}
+
+// redispatchMessage closes l, and repeats its message at another edge.
+func (v *viewer) redispatchMessage(l *link, err error) {
+	v.failLink(l, err)
+	v.client.Enqueue(l.address.ReportAtOnce)
+}
+
 // openSocket sends report on a new WebSocket. Later reports are polls until that is open, and then it gets a new report instead.
 func (v *viewer) openSocket(target *edgeTarget, address plant.ReturnAddress, report *player.Report) {
 	l := &link{viewer: v, edge: target, address: address, socket: &socketState{}}
+	if v.avoidFailedEdge(l) {
+		return
+	}
 	isReportWaiting := v.hasLostSocket
 	v.socketLink, v.opensSocket, v.hasLostSocket = l, false, false
 	sentAt := v.sentAt

@@ -665,7 +665,7 @@ type EdgeHealth struct {
 	GrantedPops []uint32 `protobuf:"varint,73,rep,packed,name=granted_pops,json=grantedPops,proto3" json:"granted_pops,omitempty"`
 	// is_minority is set by a pool's relay if fewer than half of the members have more granted_pops than the receiver.
 	IsMinority bool `protobuf:"varint,74,opt,name=is_minority,json=isMinority,proto3" json:"is_minority,omitempty"`
-	// is_full means that the sender is at its limit of connections.
+	// is_full means that the sender has no room for another's players: it is at its limit of connections, or fails its readiness check.
 	IsFull        bool `protobuf:"varint,75,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

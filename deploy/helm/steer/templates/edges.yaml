@@ -21,6 +21,8 @@ kind: Service
 metadata: {{- include "steer.metadata" (merge (dict "suffix" "-members") $context) | nindent 2 }}
 spec:
   clusterIP: None
+  # A full or stopping member is unready, and still has players.
+  publishNotReadyAddresses: true
   selector: {{- include "steer.labels" $context | nindent 4 }}
   ports: [{name: public, port: 7301}, {name: admin, port: 7201}]
 ---
