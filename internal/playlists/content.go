@@ -10,6 +10,13 @@ import (
 	"kiwara.example/steer/internal/gate/manifest"
 )
 
+const (
+	// maxDocumentCount is the number of streams for which one text is kept parsed. Each version of a stream map has its own.
+	maxDocumentCount = 4
+	// maxLimitedMPDCount exceeds the rungs of a ladder.
+	maxLimitedMPDCount = 64
+)
+
 // fileContent is one text of a file, with all that follows from it for every group.
 type fileContent struct {
 	text      string
@@ -37,7 +44,7 @@ type limitedMPD struct {
 
 // openDocument returns c as the file at path of stream.
 func (c *fileContent) openDocument(stream *gate.Stream, path string) *document {
-	return c.documents.Get(stream, func() *document {
+	return c.documents.Get(stream, maxDocumentCount, func() *document {
 		text := c.text
 		if strings.Contains(text, hls.TargetDurationTag) {
 			text = stream.NormalizePlaylist(path, text)

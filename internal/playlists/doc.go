@@ -13,10 +13,17 @@
 // all, and otherwise uses the last good version of the last 4 s (files.go). So a slow or briefly failing packager makes no
 // CDN pass on to the packager's own playlist. Every cache is keyed by the deployment, the stream maps and the listed segments.
 //
+// # Rendering
+//
+// What follows from one version of a file is computed once: its parsed form and dates (content.go), and its segments' records and
+// sizes (segments.go, sizes.go). A request selects a rung for each segment, and copies the text of each block of 64 segments that
+// another group has had from the same renditions. So nothing of the size of a playlist is kept for a group. capacity.go bounds the
+// processors and the memory of the replies. journal/playlist-rendering.md has the measurements.
+//
 // # Ceilings
 //
 //   - An HLS segment of over 1.15 times the requested rendition's mean size is listed from a lower rendition. Each edge
-//     reads the sizes once, by HEAD requests to the packager, and answers 503 until it has a playlist's. A size that
+//     reads the sizes once, by HEAD requests to the packager, and refuses a playlist until it has them. A size that
 //     three requests cannot read lowers nothing, so that URL can differ between edges. The standby does not wait for the
 //     sizes of old segments.
 //

@@ -116,6 +116,8 @@ func (r *rendering) renderPlaylist() (body replyBody, err error) {
 
 func (r *rendering) getDeadline() time.Time { return r.startedAt.Add(renderTimeout) }
 
+func (r *rendering) acquireSlot() error { return r.capacity.acquireSlot(r.startedAt.Add(queueTimeout)) }
+
 func (r *rendering) buildSource(path string) fileSource {
 	return r.packager.buildPlaylistSource(r.topology.Deployment.SharedPlaylists.Origin, path)
 }
@@ -168,12 +170,19 @@ func (r *rendering) limitMPD(d *document) (replyBody, error) {
 	if !r.playlist.Substitute {
 		return replyBody{}, fmt.Errorf("%s is an MPD, whose stream map needs steer manifest --substitute", r.path)
 	}
+	if !r.hasExpectedNumbers() {
+		// It is parsed for this request alone.
+		if err := r.acquireSlot(); err != nil {
+			return replyBody{}, err
+		}
+		defer r.capacity.releaseSlot()
+	}
 	mpd, err := d.getMPD()
 	if err != nil {
 		return replyBody{}, err
 	}
 	ceilingKbps := r.findCeilingKbps(r.schedule.Now)
-	limited := d.limitedMPDs.Get(ceilingKbps, func() (limited limitedMPD) {
+	limited := d.limitedMPDs.Get(ceilingKbps, maxLimitedMPDCount, func() (limited limitedMPD) {
 		limited.parts, limited.problem = mpd.Limit(r.path, r.playlist.Stream, ceilingKbps)
 		return limited
 	})
@@ -215,7 +224,7 @@ func (r *rendering) limitMediaPlaylist(d *document) (body replyBody, err error) 
 
 // formatPlaylist lists each segment of playlist from the element of rungs at its index.
 func (r *rendering) formatPlaylist(playlist *hls.MediaPlaylist, rungs []hls.Rung, texts *hls.TextCache) (replyBody, error) {
-	if err := r.capacity.acquireSlot(r.startedAt.Add(queueTimeout)); err != nil {
+	if err := r.acquireSlot(); err != nil {
 		return replyBody{}, err
 	}
 	defer r.capacity.releaseSlot()

@@ -21,6 +21,9 @@ const maxPublicationLag = 2
 // maxDateRepeatCount is the number of segments with one date that are compared, as in a slate that loops.
 const maxDateRepeatCount = 64
 
+// maxAlignmentCount is the number of alignments with one playlist that are kept.
+const maxAlignmentCount = 64
+
 // Renditions have other durations if most of the last comparedSegmentCount segments differ by over maxDurationError seconds.
 const (
 	comparedSegmentCount = 8
@@ -181,7 +184,7 @@ func (p *MediaPlaylist) alignByDates(other *MediaPlaylist) Alignment {
 // offset under which most segments match.
 func (p *MediaPlaylist) FindAlignment(other *MediaPlaylist) (alignment Alignment, found bool) {
 	key := alignmentKey{weak.Make(p.dates), len(p.Segments), len(other.Segments), other.FirstSequence - p.FirstSequence}
-	if alignment = other.dates.alignments.Get(key, func() Alignment { return p.alignByDates(other) }); alignment.IsDated {
+	if alignment = other.dates.alignments.Get(key, maxAlignmentCount, func() Alignment { return p.alignByDates(other) }); alignment.IsDated {
 		return alignment, true
 	}
 	lag := p.GetEndSequence() - other.GetEndSequence()
