@@ -177,7 +177,8 @@ func (d *diagnosis) collectEvidence(region *topology.Region, providers []string)
 // addSlowdowns adds the link to provider, which has index, to the slowdown and the baseline of each of isps.
 func (t *linkTracker) addSlowdowns(isps []*ispEvidence, index int, provider string) {
 	var intact, impaired []*ispEvidence
-	var deviationSum, intactViewers float64
+	var deviations []float64
+	var intactViewers float64
 	for _, isp := range isps {
 		switch {
 		case index >= len(isp.DownloadKbps) || t.isConfirmed(impairmentKey{isp.member.Name, provider}):
@@ -185,12 +186,18 @@ func (t *linkTracker) addSlowdowns(isps []*ispEvidence, index int, provider stri
 			impaired = append(impaired, isp)
 		default:
 			intact = append(intact, isp)
-			deviation, viewers := isp.measureDeviation(index)
-			deviationSum += viewers * deviation
-			intactViewers += viewers
+			if deviation, viewers := isp.measureDeviation(index); viewers > 0 {
+				deviations = append(deviations, deviation)
+				intactViewers += viewers
+			}
 		}
 	}
-	commonDeviation := deviationSum / (intactViewers + minSampleViewers)
+	// A median ignores the ISPs that share a fault, and are too small for a diagnosis.
+	var commonDeviation float64
+	if count := len(deviations); count > 0 {
+		slices.Sort(deviations)
+		commonDeviation = (deviations[(count-1)/2] + deviations[count/2]) / 2 * intactViewers / (intactViewers + minSampleViewers)
+	}
 	for _, isp := range impaired {
 		deviation, viewers := isp.measureDeviation(index)
 		isp.slowdown += viewers * (commonDeviation - deviation)

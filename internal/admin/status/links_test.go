@@ -1,6 +1,8 @@
 package status
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -52,5 +54,21 @@ func TestLinkDiagnosis(t *testing.T) {
 				t.Errorf("%s, step %d: findings %q, expected %q", name, index, actual, s.expected)
 			}
 		}
+	}
+}
+
+func TestUndiagnosedISPsThatShareAFaultDoNotHideItsSlowdown(t *testing.T) {
+	var isps []*ispEvidence
+	for index, kbps := range []uint32{3000, 3000, 3000, 10_000, 10_000, 10_000} {
+		isps = append(isps, &ispEvidence{
+			member: Member{Name: fmt.Sprint("isp", index)}, IspLinks: &message.IspLinks{LinkViewers: []uint32{uint32(12 - 2*index)}, DownloadKbps: []uint32{kbps}},
+			baseline: &ispBaseline{logRates: []movingMean{{mean: math.Log(10_000), count: baselineSeconds}}},
+		})
+	}
+	var tracker linkTracker
+	tracker.set(impairmentKey{isp: "isp0"}, &impairment{kind: kindLastMile})
+	tracker.addSlowdowns(isps, 0, "alpha")
+	if actual, expected := isps[0].slowdown/isps[0].slowdownViewers, math.Log(10.0/3); math.Abs(actual-expected) > 0.01 {
+		t.Errorf("the slowdown is %.2f, expected %.2f", actual, expected)
 	}
 }
