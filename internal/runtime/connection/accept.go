@@ -92,7 +92,8 @@ func (s *Server) computeHandshakeTime(batchTime time.Duration) time.Duration {
 	if s.backlog.isEmpty() {
 		return 0
 	}
-	return batchTime / 3
+	// batchTime includes any pause of the process.
+	return min(batchTime/3, tickInterval)
 }
 
 // establishConnection is called with a handshake slot, which it releases.

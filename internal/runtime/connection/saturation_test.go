@@ -39,6 +39,9 @@ func TestSaturatedLoopSleepsWhileHandshakesWait(t *testing.T) {
 	if elapsed := time.Since(startedAt); elapsed < 4*tickInterval/3 {
 		t.Errorf("the tick took %v, expected a sleep of a third of its batch of %v", elapsed, tickInterval)
 	}
+	if duration := server.computeHandshakeTime(time.Minute); duration > tickInterval {
+		t.Errorf("the loop sleeps for %v after a pause, expected at most a tick", duration)
+	}
 	server.backlog.popNewest()
 	if duration := server.computeHandshakeTime(tickInterval); duration != 0 {
 		t.Errorf("the loop sleeps for %v without a waiting handshake, expected 0", duration)
