@@ -11,7 +11,7 @@
 //
 // A download outlives the request that starts it, and a file in use is read each second. A request waits at most 0.7 s in
 // all, and otherwise uses the last good version of the last 4 s (files.go). So a slow or briefly failing packager makes no
-// CDN pass on to the packager's own playlist. Every cache is keyed by the deployment, the stream maps and the listed segments.
+// CDN pass on to the packager's own playlist. All video variants of a stream in use are read (variants.go). Every cache is keyed by the deployment, the stream maps and the listed segments.
 //
 // # Rendering
 //

@@ -206,7 +206,7 @@ func newGeneratedPackager(t *testing.T, seed int) *generatedPackager {
 	g.files.Store("/streams.json", string(streamMap))
 	g.topology.Deployment.SharedPlaylists.StreamMaps = []string{"streams.json"}
 	g.topology.Deployment.SharedPlaylists.PublicationDelay = time.Duration(g.draw(3, "delay")-1) * 300500 * time.Microsecond
-	g.fallback = g
+	g.fallback, g.server.skipsVariantReads = g, true
 	return g
 }
 

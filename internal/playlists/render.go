@@ -89,6 +89,7 @@ func (r *rendering) renderPlaylist() (body replyBody, err error) {
 		r.prefetchPlaylist(r.playlist.FindRung(r.findCeilingKbps(r.schedule.Now)))
 	}
 	var content *fileContent
+	r.scheduleVariantReads(mapPath)
 	if r.hasExpectedNumbers() {
 		r.packager.recordStreamMap(r.path, mapPath)
 		content, err = r.readRequestedPlaylist()
@@ -316,15 +317,12 @@ func (r *rendering) listRungs(window *segmentWindow) []hls.Rung {
 // limitOversizedSegments lowers the rung of each oversized segment of window. Its result ends before the first segment whose size is
 // still being read. The renditions of a segment are oversized together, so it reads only the requested one's.
 func (r *rendering) limitOversizedSegments(window *segmentWindow, rungs []hls.Rung) []hls.Rung {
-	ladder := r.playlist.Ladder
-	if len(ladder) == 1 || ladder[len(ladder)-1].MeanSegmentBytes == 0 {
+	if !r.needsSizes() {
 		return rungs
 	}
-	r.prefetchPlaylist(r.playlist.FindRung(ladder[len(ladder)-2].Kbps))
-	playlist, minCount := window.playlist, getMinListedCount(window.playlist)
-	isLive := !playlist.HasEnded() && r.schedule.Now-r.getPublicationTime(window.records[len(window.records)-1].end) <= maxDateLag
-	knownRungs := window.listKnownRungs(r.findRungBySize)
-	sizeReads := r.packager.startSizeReads(r.topology.Deployment.SharedPlaylists.Origin, window, len(knownRungs), isLive)
+	r.prefetchPlaylist(r.playlist.FindRung(r.playlist.Ladder[len(r.playlist.Ladder)-2].Kbps))
+	minCount := getMinListedCount(window.playlist)
+	knownRungs, sizeReads := r.startSizeReads(window)
 	if r.source != SourceStandby {
 		waitForAll(sizeReads[:max(0, minCount-len(knownRungs))], r.getDeadline())
 	}
@@ -341,6 +339,18 @@ func (r *rendering) limitOversizedSegments(window *segmentWindow, rungs []hls.Ru
 		rungs[position] = min(rungs[position], r.findRungBySize(newSizes[position-len(knownRungs)]))
 	}
 	return rungs
+}
+
+func (r *rendering) needsSizes() bool {
+	ladder := r.playlist.Ladder
+	return len(ladder) > 1 && ladder[len(ladder)-1].MeanSegmentBytes != 0
+}
+
+// startSizeReads returns the rungs that the sizes of the first segments of window permit, and the reads of the others.
+func (r *rendering) startSizeReads(window *segmentWindow) (knownRungs []hls.Rung, sizeReads []<-chan struct{}) {
+	isLive := !window.playlist.HasEnded() && r.schedule.Now-r.getPublicationTime(window.records[len(window.records)-1].end) <= maxDateLag
+	knownRungs = window.listKnownRungs(r.findRungBySize)
+	return knownRungs, r.packager.startSizeReads(r.topology.Deployment.SharedPlaylists.Origin, window, len(knownRungs), isLive)
 }
 
 func (r *rendering) findRungBySize(byteCount int64) hls.Rung {

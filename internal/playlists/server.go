@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kiwara.example/steer/internal/config/topology"
@@ -45,6 +46,10 @@ type Server struct {
 	packager        packager
 	capacity        capacity
 	listings        cache[playlistKey, lockedListing]
+	// variantReads is keyed by a stream's manifest, and is true while scheduleVariantReads has work for that.
+	variantReads cache[string, atomic.Bool]
+	// skipsVariantReads is for tests whose replies depend on when the packager was read.
+	skipsVariantReads bool
 
 	mutex     sync.Mutex
 	problem   string

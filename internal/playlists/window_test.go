@@ -151,20 +151,54 @@ func TestOverloadIsRefusedAndCountedWithoutLeadingToThePackager(t *testing.T) {
 	}
 }
 
-func TestUnusedVariantGetsNo503FromAStartedEdge(t *testing.T) {
+func TestUnusedStreamGetsNo503FromAStartedEdge(t *testing.T) {
 	for servedDuration, expected := range map[time.Duration]int{time.Second: http.StatusServiceUnavailable, time.Minute: http.StatusInternalServerError} {
 		runLiveFixture(t, func(t *testing.T, f *liveFixture) {
 			f.startedAt, f.windowLength = time.Now().Add(-time.Hour), 1700
 			f.delay.Store(int64(30 * time.Millisecond))
+			f.files.Store("/dash/stream.mpd", "<MPD/>")
 			for end := time.Now().Add(servedDuration); time.Now().Before(end); time.Sleep(10 * time.Second) {
 				f.schedule.Now = clock.FromTime(time.Now())
-				f.request("g0-0-0-0", lowPath)
+				f.request("g0-0-0-0", "/dash/stream.mpd")
 			}
 			if status, body := f.reloadPlaylist(); status != expected || !strings.Contains(body, "sizes") {
 				t.Errorf("after %v, the status is %d, expected %d: %.100s", servedDuration, status, expected, body)
 			}
 		})
 	}
+}
+
+func TestUnusedVariantOfAStreamInUseIsServedAtOnce(t *testing.T) {
+	for windowLength, delay := range map[int]time.Duration{1700: 20 * time.Millisecond, 8: 750 * time.Millisecond} {
+		runLiveFixture(t, func(t *testing.T, f *liveFixture) {
+			f.startedAt, f.windowLength = time.Now().Add(-time.Hour), windowLength
+			f.files.Store("/live/high/1000.m4s", strings.Repeat("x", 1400))
+			f.fallback = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("Content-Length", "900") })
+			f.delay.Store(int64(delay))
+			for range 90 {
+				f.schedule.Now = clock.FromTime(time.Now())
+				f.request("g0-0-0-0", lowPath)
+				time.Sleep(time.Second)
+			}
+			if status, body := f.reloadPlaylist(); status != http.StatusOK || strings.Contains(body, "low/1000.m4s") != (windowLength > 1000) {
+				t.Errorf("with a delay of %v, the status is %d, expected 200 and the oversized segment from the low rendition: %.100s", delay, status, body)
+			}
+		})
+	}
+}
+
+func TestFirstViewerOfAnUnusedStreamKeepsItsURIs(t *testing.T) {
+	runLiveFixture(t, func(t *testing.T, f *liveFixture) {
+		f.startedAt, f.windowLength = time.Now().Add(-time.Hour), 1700
+		f.files.Store("/live/high/200.m4s", strings.Repeat("x", 1400))
+		f.delay.Store(int64(20 * time.Millisecond))
+		// The edges refuse while they read the sizes, so the first reply is the standby's.
+		f.server.source = SourceStandby
+		f.reloadPlaylist()
+		time.Sleep(5 * time.Second)
+		f.reloadPlaylist()
+		require.ExpectedFailure(t, "first-viewer-of-a-dvr-stream", "listed URIs changed", f.checkChanges())
+	})
 }
 
 func BenchmarkServePlaylist(b *testing.B) {
