@@ -88,7 +88,7 @@ func TestPlayerWithTheLongTTLCountsAndKeepsItsCeilingUntilItIsOverdue(t *testing
 		}
 		v.report(0, nil)
 	}
-	if v.advance(5400); e.extensions.get(1).gate.kbps != 365 {
+	if v.advance(6000); e.extensions.get(1).gate.kbps != 365 {
 		t.Errorf("the gate of an overdue player has %d kbit/s, expected 365", e.extensions.get(1).gate.kbps)
 	}
 }
@@ -199,4 +199,15 @@ func TestModuleKeepsItsSocketAndCeilingWhileTheIntervalStretchesAndRelaxes(t *te
 			}
 		}
 	})
+}
+
+func TestDeferringModuleMayBeAsLateWithEachOfTwoSamplesAsWithOne(t *testing.T) {
+	v := newSteadyViewer(player.Module)
+	v.route = 1
+	for !v.reply.MayDefer {
+		v.report(2*clock.Second, nil)
+	}
+	if v.advance(2 * 2600); v.edges[0].extensions.get(1).push.grant.Kbps != 4500 {
+		t.Error("a module whose two samples were 600 ms late each was cut")
+	}
 }

@@ -115,11 +115,12 @@ func (f *regionFixture) renewPermissions(e *Edge) {
 		slices.Sort(grants.LiveEdges[0].Clocks)
 		for _, pop := range link.pops {
 			var signal *message.PopSignal
-			if slices.Contains(f.failingPops, pop) {
+			switch {
+			case slices.Contains(f.failingPops, pop):
 				signal = &message.PopSignal{State: message.PopState_POP_STATE_FAILING}
-			} else if slices.Contains(f.unknownPops, pop) {
+			case slices.Contains(f.unknownPops, pop):
 				signal = &message.PopSignal{State: message.PopState_POP_STATE_UNKNOWN}
-			} else if f.moduleCount > 0 {
+			case f.moduleCount > 0:
 				signal = &message.PopSignal{State: message.PopState_POP_STATE_HEALTHY, Audience: &message.PopAudience{ModuleCount: f.moduleCount}}
 			}
 			grants.Grants = append(grants.Grants, &message.TokenGrant{

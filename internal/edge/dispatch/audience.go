@@ -73,7 +73,7 @@ func (d *Dispatcher) getSecond() uint32 { return uint32(d.slotNumber * slotLengt
 func (d *Dispatcher) countSession(s *Session, kind player.Kind, pop topology.PopID, kbps uint32) {
 	d.RemoveSession(s)
 	view := &d.pops[pop]
-	lifetimeMs := d.getMaxGapMs(s)
+	lifetimeMs := 1.5 * d.getExpectedGapMs(s)
 	if kind == player.Passive {
 		lifetimeMs *= 2
 		if view.Gate != config.GateSelfRun {

@@ -37,14 +37,10 @@ func (d *Dispatcher) getExtensionMs(isLong bool) float32 {
 	return max(d.longIntervalMs-d.intervalMs, 0)
 }
 
-// getUsualGapMs returns the expected time to the session's next report, without an extension. A player may report less often than asked.
-func (d *Dispatcher) getUsualGapMs(s *Session) float32 {
-	return max(d.intervalMs, float32(s.GetStretchedTTL()), float32(s.gapMs)-d.getExtensionMs(s.wasGapLong))
-}
-
-// getMaxGapMs returns the time within which the session's next report arrives if its last mile works.
-func (d *Dispatcher) getMaxGapMs(s *Session) float32 {
-	return d.getExtensionMs(s.isNextGapLong) + 1.5*d.getUsualGapMs(s)
+// getExpectedGapMs returns the expected time from the session's last report to its next one. A player may report less often than asked.
+func (d *Dispatcher) getExpectedGapMs(s *Session) float32 {
+	usualMs := max(d.intervalMs, float32(s.GetStretchedTTL()), float32(s.gapMs)-d.getExtensionMs(s.wasGapLong))
+	return usualMs + d.getExtensionMs(s.isNextGapLong)
 }
 
 // isSteady reports whether the session plays without trouble, on a path whose failure other sessions would show.

@@ -30,8 +30,8 @@ func (d *Dispatcher) TakeAlertedPops() (alerted []topology.PopID) {
 // getUnreachableAge returns the time without a report from which the session's last mile is assumed to be down for long
 // enough to endanger its buffer.
 func (d *Dispatcher) getUnreachableAge(c *decision) clock.Millis {
-	overdueMs := float32(d.parameters.UnreachableIntervals) * max(d.getUsualGapMs(c.session), float32(clock.Second))
-	return clock.Millis(d.getExtensionMs(c.session.isNextGapLong) + max(overdueMs, harmlessOutageShare*c.channel.requestBufferMs))
+	overdueMs := float32(d.parameters.UnreachableIntervals) * max(d.getExpectedGapMs(c.session), float32(clock.Second))
+	return clock.Millis(max(overdueMs, harmlessOutageShare*c.channel.requestBufferMs))
 }
 
 // isCutWhenOverdue reports whether an overdue report lowers the session's ceiling. A module that polls would not learn of the
