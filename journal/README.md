@@ -83,6 +83,7 @@ These describe the allowances, per-edge accounts and floor reservations that exp
 - [Edges without names](pools.md)
 - [The edge's session table](session-table.md)
 - [One connection for each player](connections.md)
+- [Fewer messages from steady players](fewer-messages.md)
 - [The player API](player-api.md)
 - [The transport and the real-time host](transport.md)
 - [Overload](overload.md)

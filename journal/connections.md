@@ -73,6 +73,8 @@ edge's share of that from the generator's. In two runs whose machine waited minu
 
 ## Fewer packets: neither kept
 
+A [later attempt](fewer-messages.md) kept both.
+
 Field world, 40,000 viewers, mean stalled ppm of three seeds:
 
 | Variant | herd | silent-brownout | provider-outage | peering | Other effects |
