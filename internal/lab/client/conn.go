@@ -25,8 +25,6 @@ var buffers = sync.Pool{New: func() any { return &messageBuffer{} }}
 type Dialer struct {
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
-	// AckTimeout is 0, or the time after which unacknowledged bytes end a connection with ETIMEDOUT.
-	AckTimeout time.Duration
 	// slot is set by NewCheapDialer.
 	slot *HandshakeSlot
 }
@@ -72,9 +70,6 @@ func (d Dialer) Dial(ctx context.Context, address string, deadline time.Time) (*
 	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
-	}
-	if d.AckTimeout != 0 {
-		setAckTimeout(connection.(*net.TCPConn), d.AckTimeout)
 	}
 	c := &Conn{transport: transport{Conn: connection}, host: address}
 	c.Conn = &c.transport

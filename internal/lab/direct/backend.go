@@ -23,12 +23,34 @@ import (
 // maxSharedRequests is the number of requests that a generator's backend, gates and log shipper have open at one edge.
 const maxSharedRequests = 64
 
+// earlyConnectionCount is the number of connections that each of those has at an edge before time 0.
+const earlyConnectionCount = 2
+
 var errNoConnection = errors.New("all shared connections to the edge are busy")
 
 var kindNames = [player.KindCount]string{player.Module: "module", player.Standard: "standard", player.Passive: "passive"}
 
 func (c *Client) formatTokenQuery(state *playback.State) string {
 	return string(c.tokens.AppendSigned([]byte("token="), state))
+}
+
+// openSharedConnections gives the backend, the gates and the log shipper the connections that they have during an event. After a
+// failure, their first request connects again.
+func (c *Client) openSharedConnections(target *edgeTarget) {
+	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
+	defer cancel()
+	var bodies []io.ReadCloser
+	for _, sender := range slices.Repeat([]*http.Client{c.backend, c.gates, c.logShipper}, earlyConnectionCount) {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, target.baseURL, nil)
+		// The unread body of the 404 keeps its connection from the next request.
+		if response, err := sender.Do(request); err == nil { //nolint:bodyclose // The next loop closes it.
+			bodies = append(bodies, response.Body)
+		}
+	}
+	for _, body := range bodies {
+		_, _ = io.Copy(io.Discard, body)
+		_ = body.Close()
+	}
 }
 
 // callEdge makes a POST request if body is not nil, and otherwise a GET request.

@@ -1,8 +1,10 @@
 package direct
 
 import (
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +33,26 @@ func TestOnlyAViewerWithoutAPathUsesTheSessionAPI(t *testing.T) {
 		c.newJoinAction(target, plant.ReturnAddress{}, join)()
 		if path := <-requestPaths; path != expected {
 			t.Errorf("a viewer on PoP %d requests %s, expected %s", pop, path, expected)
+		}
+	}
+}
+
+func TestSharedRequestsFindOpenConnections(t *testing.T) {
+	var connectionCount atomic.Int64
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			connectionCount.Add(1)
+		}
+	}
+	server.Start()
+	defer server.Close()
+	newSender := func() *http.Client { return &http.Client{Transport: &http.Transport{}} }
+	c := &Client{ctx: t.Context(), backend: newSender(), gates: newSender(), logShipper: newSender()}
+	for range 2 {
+		c.openSharedConnections(&edgeTarget{baseURL: server.URL})
+		if count := connectionCount.Load(); count != 3*earlyConnectionCount {
+			t.Fatalf("the edge has accepted %d connections, expected %d", count, 3*earlyConnectionCount)
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -51,7 +52,7 @@ type Options struct {
 	SecretsDirectory string
 	// AlwaysTLS means that the edges also serve TLS on a loopback address.
 	AlwaysTLS bool
-	// IsEdgeDown is that of the plant.World. Unless it is nil, the players connect as through the balancer of docs/connections.md.
+	// IsEdgeDown is that of the plant.World. Unless it is nil, a player's new connection avoids the edges that it names, as through a balancer.
 	IsEdgeDown func(topology.NodeID) bool
 	// StartingCeilingKbps ends the manifest of a viewer of time 0 on a PoP without a gate.
 	StartingCeilingKbps uint32
@@ -126,9 +127,6 @@ func (c *Client) findEdge(name topology.NodeID) *edgeTarget {
 		hostName, _, _ := net.SplitHostPort(address)
 		target.dialer = client.NewCheapDialer(c.roots, hostName, &c.handshakeSlot)
 	}
-	if c.IsEdgeDown != nil {
-		target.dialer.AckTimeout = balancerAckTimeout
-	}
 	c.edges[name] = target
 	return target
 }
@@ -142,7 +140,7 @@ func (c *Client) findViewer(session uint64, address plant.ReturnAddress) *viewer
 	return v
 }
 
-// Connect opens the gates' streams, and in the course of duration the connections of the viewers of time 0.
+// Connect opens the gates' streams, and in the course of duration the connections of the viewers of time 0, and the shared ones.
 func (c *Client) Connect(audience *plant.Audience, duration time.Duration) {
 	c.openLogs(audience)
 	c.openGateStreams(audience, time.Now().Add(duration))
@@ -153,6 +151,10 @@ func (c *Client) Connect(audience *plant.Audience, duration time.Duration) {
 		actions = append(actions, func() { v.connectEarly(target, &initial) })
 	}
 	c.runLocked(func() { c.scheduleEvenly(actions, duration) })
+	for _, target := range c.edges {
+		// A shared connection that is opened earlier would be idle for too long.
+		time.AfterFunc(duration-time.Duration(rand.Float64()*float64(duration/2)), func() { c.openSharedConnections(target) })
+	}
 }
 
 // SendBatches sends the messages in the background, evenly over one step. A burst would cost the edges less than real

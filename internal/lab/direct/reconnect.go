@@ -16,8 +16,6 @@ const (
 	maxBackoff = time.Minute
 	// earlyPongInterval keeps an edge from closing a socket that is silent until time 0.
 	earlyPongInterval = 5 * time.Second
-	// balancerAckTimeout is the tcp-ut of the balancer in docs/connections.md.
-	balancerAckTimeout = 3 * time.Second
 )
 
 // socketSchedule says when a module opens a WebSocket, and when it polls, as in web/player/connection.js.

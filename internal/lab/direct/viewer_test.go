@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"syscall"
 	"testing"
 	"time"
 
@@ -78,15 +77,6 @@ func TestModuleReportsAtOnceAfterAPollThatOutlastedItsInterval(t *testing.T) {
 		if v.endPollLink(v.pollLink, io.EOF); actionCount != expectedCount {
 			t.Errorf("a poll that failed %v before its deadline caused %d actions, expected %d", remaining, actionCount, expectedCount)
 		}
-	}
-}
-
-func TestPollThatTheBalancerEndsIsRepeatedAtAnotherEdge(t *testing.T) {
-	actionCount := 0
-	v := &viewer{client: &Client{Options: Options{Enqueue: func(func()) { actionCount++ }}}}
-	v.pollLink = &link{isBusy: true, poll: pendingPoll{isOnIdleConnection: true}}
-	if v.endPollLink(v.pollLink, syscall.ETIMEDOUT); actionCount != 2 || v.pollLink != nil || !v.hasFailed {
-		t.Errorf("the viewer is %+v after %d actions, expected a failure and a new poll", v, actionCount)
 	}
 }
 
