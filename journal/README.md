@@ -96,6 +96,7 @@ These describe the allowances, per-edge accounts and floor reservations that exp
 - [A progress timeout for players without the module](stock-player-timeouts.md)
 - [What was tried for the open issues of players and gates](open-player-issues.md)
 - [The gate](gate.md)
+- [Which gate gets a grant](gate-subscriptions.md)
 - [Channels](channels.md)
 - [Accepting what packagers write](packager-input.md)
 - [URL signing](url-signing.md)

@@ -18,7 +18,7 @@
 //
 // A Grant is signed for one PoP, with the key of that PoP's provider. It reaches the gate in three ways:
 //
-//	edge --push stream--> gate      self-run gates; every cut, raise and renewal
+//	edge --push stream--> gate      self-run gates; every cut, raise and renewal, by package pushstream
 //	gate --request------> edge      once per RenewalInterval, unless renewals arrive another way
 //	edge --cookie--> player --> gate    edge-compute gates
 //
