@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"kiwara.example/steer/internal/config"
@@ -27,6 +28,28 @@ import (
 type selfRunGate struct {
 	pushstream.Subscriber[*edgeTarget]
 	edges []*edgeTarget
+
+	mutex sync.Mutex
+	// announced collects the grants of requestingSession while that makes a request.
+	requestingSession uint64
+	announced         []edge.GatePush
+}
+
+// collectGrants starts to collect the grants of session, or of none for 0, and returns those of the previous one.
+func (g *selfRunGate) collectGrants(session uint64) (announced []edge.GatePush) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	announced, g.announced, g.requestingSession = g.announced, nil, session
+	return announced
+}
+
+func (g *selfRunGate) collectPush(push edge.GatePush) (isCollected bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if push.Session == g.requestingSession {
+		g.announced = append(g.announced, push)
+	}
+	return push.Session == g.requestingSession
 }
 
 // gateKeys is indexed by topology.PopID.
@@ -105,16 +128,22 @@ func (c *Client) requestGrant(target *edgeTarget, pop topology.PopID, state *pla
 }
 
 // RecordGateRequest is plant.World.OnGateRequest.
-func (c *Client) RecordGateRequest(pop topology.PopID, state *playback.State) {
+func (c *Client) RecordGateRequest(pop topology.PopID, state *playback.State) (announced []edge.GatePush) {
 	self := c.selfRunGates[pop]
-	if self == nil || !self.RecordRequest(state.Session) {
-		return
+	if self == nil {
+		return nil
+	}
+	self.collectGrants(state.Session)
+	isUnannounced := self.RecordRequest(state.Session)
+	if announced = self.collectGrants(0); !isUnannounced {
+		return announced
 	}
 	// The plant has its own model of such an arrival's grant, so the request only loads the edges.
 	go func(state playback.State) {
 		_, err := c.requestGrant(self.edges[rand.N(len(self.edges))], pop, &state, url.Values{})
 		c.runLocked(func() { c.recordInvalidReply(err) })
 	}(*state)
+	return announced
 }
 
 // openGateStreams starts a gate for each self-run PoP that the audience may use. The viewers of time 0 have played there before.
@@ -161,10 +190,13 @@ func (c *Client) newSelfRunGate(pop topology.PopID) *selfRunGate {
 	self.OnPush = func(_ *edgeTarget, grant gate.Grant, _ string, _ time.Time) {
 		session, _ := strconv.ParseUint(grant.Session, 16, 64)
 		getEnd := func(step int) clock.Millis { return clock.Millis(grant.SignedAtMs + grant.Steps[step].UntilMs) }
-		c.OnGatePush(edge.GatePush{
+		push := edge.GatePush{
 			Session: session, IssuedAt: clock.Millis(grant.IssuedAtMs), Pop: pop,
 			Grant: player.Grant{Kbps: uint32(grant.Steps[0].CeilingKbps), CeilingUntil: getEnd(0), ReducedUntil: getEnd(1), IdleUntil: getEnd(2)},
-		})
+		}
+		if !self.collectPush(push) {
+			c.OnGatePush(push)
+		}
 	}
 	return self
 }

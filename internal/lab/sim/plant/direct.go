@@ -119,7 +119,9 @@ func (a *Audience) ListSessions(pop topology.PopID) (sessions []uint64) {
 // reportGateRequest tells the world's OnGateRequest of the request that the viewer at index makes now.
 func (p *partition) reportGateRequest(index int32) {
 	if path := &p.region.Paths[p.viewers[index].path]; path.gate == config.GateSelfRun && p.reachesGate(index) {
-		p.world.OnGateRequest(path.Pop, &p.clients[index].state)
+		for _, push := range p.world.OnGateRequest(path.Pop, &p.clients[index].state) {
+			p.storeGateGrant(index, push.Pop, push.IssuedAt, push.Grant)
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/sim/report"
+	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/lab/sim/scenario"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -76,8 +77,9 @@ type World struct {
 	IsExcluded func(index int) bool
 	// LogsModules gives modules log lines too, for a runner that selects among them as a PoP does.
 	LogsModules bool
-	// OnGateRequest, unless nil, is called for each request that reaches a self-run gate. It needs conditions.
-	OnGateRequest func(topology.PopID, *playback.State)
+	// OnGateRequest, unless nil, is called for each request that reaches a self-run gate. It needs conditions. The gate decides
+	// the request with the grants that it returns.
+	OnGateRequest func(topology.PopID, *playback.State) []edge.GatePush
 	// IsEdgeDown, unless nil, names the edges to which the load balancer sends no new connection.
 	IsEdgeDown func(topology.NodeID) bool
 
