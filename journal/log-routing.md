@@ -39,7 +39,24 @@ A reporter has no metrics port, and a PoP is often not the operator's to scrape.
 
 ## Measurements
 
-In the case that showed the problem, all sessions are modules, and an edge now takes 0.01 cores.
+All ran on four cores of a busy machine. A real reporter followed a log of 500,000 lines a second:
+
+| Sessions | Reporter | An edge parses, a second | It uses | Its cores | The reporter's |
+|---|---|---|---|---|---|
+| Modules, 2 edges | 5a9f0395 | 370,000 to 445,000 | 0 | 0.8 to 0.9 | |
+| | Routed, two runs | At most 1 | 0 | 0.01, 0.02 | 0.26, 0.36 |
+| Passive players with only video lines, 4 edges | 8df19cb2, one run | 207,000 | 50,000 | 0.62 | 0.64 |
+| | Routed, one run | 120,000 | 120,000 | 0.34 | 0.77 |
+
+`scenarios/bench/direct.yaml` ran with 30,000 viewers for 75 s, three times each in turn, on the same nodes. The generator wrote 3.0 million lines, and lost none. The branch `logs-baseline` has the generator of the first row.
+
+| Shipping | Cores of the six edges | Stalls, ppm | Cores of the two generators | Their lag, ms |
+|---|---|---|---|---|
+| To every edge | 1.27, 1.26, 1.22 | 123, 87, 90 | 0.67, 0.66, 0.65 | 894, 147, 152 |
+| Routed | 0.99, 0.85, 0.95 | 92, 98, 130 | 0.67, 0.60, 0.66 | 309, 74, 67 |
+
+The gains of the selection and of the routing were not timed apart. In a run with three edges, one edge's counters had 89% of the reporters' lines as unneeded, 10.5% as delivered, and 0.4% as unattributed.
+With two of the six edges paused for 30 s and the ledger's leader killed, 2,333 and 2,684 of 4.5 million lines were lost in two runs.
 
 ## What remains
 

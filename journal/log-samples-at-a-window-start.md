@@ -19,12 +19,12 @@ many seconds, so [every ledger got every line](bugs/log-samples-load-ledgers.md)
 
 | Step | Entries that a ledger gets for each line, in `TestLedgersGetFewOfTheLinesAtAWindowsStart` | Peak bytes for each line, in the case with 12 edges and 36 PoPs |
 |---|---|---|
-| Before | Over 1 | 51 |
+| Before | Over 1 | 51, 45, 43 |
 | Thresholds | 0.14 | Not run |
 | The delay among ledgers | Under 0.09 | 9.8 |
-| One flag for the ranks of an edge's lines | The same | 8.9 |
+| One flag for the ranks of an edge's lines | The same | 8.9, 7.2, 9.2 |
 
-The ledger's processor time fell less, from a peak of 0.33 cores, which was all that it had, to 0.23 and 0.28 in two runs. What remains is the insertion of the lines that it does need: 41% of its profile, mostly cache misses in the heap and the index.
+The ledger's processor time fell less, from a peak of 0.33 to 0.35 cores, which was all that it had, to between 0.18 and 0.28 in four runs. What remains is the insertion of the lines that it does need: 41% of its profile, mostly cache misses in the heap and the index.
 With 16 edges and 60 PoPs on a third of a core, no post failed, p99 was 1.7 s, the ledger had 391 MiB, and there was no election.
 
 By calculation, 60 declared PoPs at 4 million viewers need about 1.5 million insertions in a window's first second, which take 2 s. As control messages, those of 256 edges could be one batch, against an election timeout of 0.4 s.
