@@ -36,6 +36,15 @@ An edge takes all its processors at the first tick of 50 ms in which it used ove
 
 A reply waits 5 ms longer on average. A burst has one processor for its first 50 to 100 ms. One connection of a proxy carries at most 50 polls a second, not 100.
 
+Whole runs of two edges with 8,000 viewers each and an incident, alternating. The last two runs with the changes had twice the pushes of those without.
+
+| | Without | With |
+|---|---|---|
+| µs per viewer-second | 22.7, 23.8, 25.0 | 18.5, 22.3, 21.3 |
+| Replies: median; p99, ms | 12; 18, 21, 20 | 17 to 18; 29, 36, 33 |
+| Pushes: p99, ms | 40, 126, 57 | 70, 144, 196 |
+| Stalls, ppm | 317, 343, 318 | 307, 358, 362 |
+
 ## What is left
 
 The monitor and the network poller wake for each message of another node and each request of net/http. In a region of 126 edges, the peers' health reports alone are 500 messages a second for each edge. Fewer of those would help more than a cheaper loop.
