@@ -101,6 +101,7 @@ These describe the allowances, per-edge accounts and floor reservations that exp
 - [Accepting what packagers write](packager-input.md)
 - [URL signing](url-signing.md)
 - [Shared playlists](shared-playlists.md)
+- [Rendering shared playlists with a DVR window](playlist-rendering.md)
 - [Reading and identifying log lines](log-lines.md)
 - [Checking a provider's set-up](check-provider.md)
 - [Starting viewers while no edge answers](backend-fallback.md)

@@ -169,6 +169,7 @@ func (s fileSource) download(known *fileContent, entityTag string) (content *fil
 	if _, err = body.ReadFrom(io.LimitReader(response.Body, manifest.MaxBytes+1)); body.Len() > manifest.MaxBytes {
 		return nil, "", fmt.Errorf("%w: %s is larger than %d bytes", errNotShared, name, manifest.MaxBytes)
 	}
+	//nolint:staticcheck // A comparison with string(body.Bytes()) copies nothing, unlike one with body.String().
 	if content = known; err == nil && (known == nil || known.text != string(body.Bytes())) {
 		if content = (&fileContent{text: body.String()}); s.validate != nil {
 			err = s.validate(content.text)

@@ -52,13 +52,14 @@ func (f *fixture) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		f.readCount.Add(1)
 	}
 	content, found := f.files.Load(request.URL.Path)
-	if handler, isHandler := content.(http.HandlerFunc); isHandler {
+	switch handler, isHandler := content.(http.HandlerFunc); {
+	case isHandler:
 		handler(writer, request)
-	} else if found {
+	case found:
 		fmt.Fprint(writer, content)
-	} else if f.fallback != nil {
+	case f.fallback != nil:
 		f.fallback.ServeHTTP(writer, request)
-	} else {
+	default:
 		http.NotFound(writer, request)
 	}
 }

@@ -207,6 +207,7 @@ func BenchmarkServePlaylist(b *testing.B) {
 			f := newFixture(b)
 			f.publishLongWindow(c.segmentCount, c.decisionSpacing)
 			for f.discardReply(0) != http.StatusOK {
+				time.Sleep(playlistLifetime)
 			}
 			b.ReportAllocs()
 			for slot := 0; b.Loop(); slot++ {
