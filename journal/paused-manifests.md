@@ -34,6 +34,8 @@ Generated whole events at 400 viewers, one run each. Each has a pause of 15 minu
 Event 522 is the known issue `late_meters_lock_out_short_sessions`. An earlier form of the rule changed the QoE of events 507 and 513 by under 0.01, and nothing in 507, 510 and 513 on shared playlists.
 At 1,500 viewers, the match stalls 913 ppm instead of 833, which is within the spread of its seeds, and bills 92.9% instead of 92.5%. `late-meters.yaml` refuses 0.03% of the joins instead of none, and `ledger-outage-churn.yaml` none.
 
+On real processes, `TestStockPlayersComeAndGoWithoutGates` spends 0.44 of its cap instead of 0.48, in one run each, and no joiner waits over 10 s.
+
 That earlier form let the usual departures take the peak below its value at the start of the pause. It raised the bill of `passive_stream_behind_late_meter` from 1.40 to 1.58 and 1.67; it is now 1.27.
 
 **Still open.** A pause that outlasts the peak's 15 to 30 minutes, or that is under a tenth of the audience. Sold-out groups also bill up to 1.05 of a window of 2 minutes without any pause, in one seed of three.

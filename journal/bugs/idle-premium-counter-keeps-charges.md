@@ -16,6 +16,8 @@ A standard PoP still keeps all of them, because such an edge sends its joiners a
 | 20 do | 1.118, 1.052 | 0.858, 0.904 |
 | 150 play on at a cut-off edge, and the counter sticks | 1.099, 1.097 | 0.892, 0.893 |
 
+The test on real processes then passed 28 runs in a row, with bills of 0.93 to 0.94. The trigger is rare, so the model is the stronger evidence.
+
 **Other options.** Trusting the counter counts under 99% of the bill if it has stuck. A limit of the top rung for each missing session needs no history, but is 8 to 16 times what these sessions played, and so would keep all the credit from about 45 sessions on.
 
 **Cost.** If a premium PoP's counter sticks while all of its sessions are at a cut-off edge, what that edge adds there in its first 5 s, or by joiners that no standard PoP may take, is counted only once the counter rises. That already held for a premium PoP without any session.

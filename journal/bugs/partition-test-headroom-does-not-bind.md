@@ -10,4 +10,6 @@ No steering was at fault: the first audience was admitted within 20 s, and the l
 
 **Fix.** The workload and all limits are unchanged up to the end of the second window. `Floors` then lowers each PoP's headroom to 20, and drains one provider for 20 s. A move needs no seat, and that provider has over 200 players.
 
+`Floors` then passed 20 runs of 20, whose fullest windows used 0.85 to 1.00. A paused player can take a move without arriving.
+
 **Cost.** The test takes about 25 s longer.

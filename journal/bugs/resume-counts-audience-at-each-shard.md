@@ -9,6 +9,8 @@ In an hourly window it can stay for 20 minutes.
 
 **Fix.** The resume needs a status from every edge, so it knows their number. It divides the reported floors by the mean number of times that an edge was counted.
 
+The test on real processes then billed 0.871 to 0.886 in nine runs. Quiet runs billed as much before, so [its margin](../credit-on-real-processes.md#two-thin-margins) is still thin.
+
 **Cost.** If no receipt has the audience, and small edges are counted more often than large ones, the result is too low for the 10 s after which a round adopts the rest.
 
 **Test.** `TestResumeCountsTheAudienceOnceAfterARestoreOfAllShards` reserved twice the floors without the fix.
