@@ -59,8 +59,8 @@ and served 5 of 11,213 playlists. The new one took 0.57 cores and 283 MiB, and s
 
 ## Overload
 
-Half of the processors may splice and format at a time. With twelve times the share, f55df77f served 1,130 requests a second on 1.25 cores, and refused the rest with a count. The players' report interval stayed at 2 s.
-It had 753 MiB then, because each waiting request held a buffer. Now only a formatted reply does.
+Half of the processors may splice and format at a time. With twelve times the share, 5444715d served 2,500 requests a second on 1.39 cores and 153 MiB, and refused the rest with a count. The players' report interval stayed at 2 s.
+A run whose cores were shared with three browser tests served 730 a second: 43% of the requests timed out, and the interval rose to 5 s. The first version took 753 MiB, because each waiting request held a buffer.
 
 The refusal is a 500, since nginx stops asking an edge after a 503, and a 404 leads to the packager. The first design took a group's lock before the slot, so the requests for one playlist waited outside the bounded queue.
 
