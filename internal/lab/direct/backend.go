@@ -164,7 +164,7 @@ func (c *Client) joinAsModule(v *viewer, target *edgeTarget, address plant.Retur
 	}
 	join.UsePeer = !join.IsAdmitted
 	if join.IsAdmitted {
-		c.runLocked(func() { v.held, v.token = receivedDirective{}, c.formatTokenQuery(&join.State) })
+		c.runLocked(func() { v.storeAdmission(&join.State) })
 	}
 	c.Enqueue(func() { address.SendDirective(convertToDirective(join), 0) })
 }

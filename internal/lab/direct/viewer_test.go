@@ -63,7 +63,7 @@ func TestFailedSocketKeepsThePollConnectionAndDoublesTheBackoff(t *testing.T) {
 		}
 	}
 	v.polled = receivedDirective{issuedAt: 1}
-	if v.hasCrossedPoll(&player.Report{HeldIssuedAt: 1}); v.opensSocket {
+	if v.hasCrossedPoll(&player.Report{HeldIssuedAt: 1}, 0); v.opensSocket {
 		t.Error("the reply to a poll opens a socket during the backoff")
 	}
 }

@@ -39,6 +39,9 @@ func (b *Batch) Split() ReturnAddresses {
 // HasLeft reports whether the session has ended.
 func (a ReturnAddress) HasLeft() bool { return a.partition.hasLeft(&a.sender) }
 
+// GetSentAt returns the scenario time from which the deadline of the message's reply counts.
+func (a ReturnAddress) GetSentAt() clock.Millis { return clock.Millis(a.sentAtMs) }
+
 // SendDirective sends a directive that the edge issued delay after it had handled the report.
 func (a ReturnAddress) SendDirective(directive player.Directive, delay clock.Millis) {
 	a.sentAtMs += int32(delay)

@@ -65,6 +65,19 @@ func TestPausedModuleIsNotScoredAndResumesOnlyWhenAdmitted(t *testing.T) {
 	f.requireArrival(t, history.TypeArrivals, "alpha-r01-1", 40_500, 3000)
 }
 
+// A generator that catches up can run a whole pause within the deadline of a reply.
+func TestResumingModuleDiscardsTheReplyToAnEarlierReport(t *testing.T) {
+	f := newFieldViewer(t, "", `events: [{at: 10s, for: 20s, type: pause, cohorts: "*/*/*", fraction: 1}]`)
+	f.runUntil(9 * time.Second)
+	address := ReturnAddress{f.partition, f.partition.newSender(0)}
+	address.sentAtMs = 30_000
+	f.runUntil(30 * time.Second)
+	address.SendDirective(player.Directive{IssuedAt: origin + 30_000, MoveTo: 0}, 0)
+	f.runUntil(31 * time.Second)
+	f.Finish()
+	requireEqual(t, "number of arrival records", len(f.listRecords(history.TypeArrivals)), 0)
+}
+
 func TestOutageStopsBytesAndReports(t *testing.T) {
 	f := newFieldViewer(t, "", "")
 	f.runUntil(10 * time.Second)

@@ -149,6 +149,10 @@ func (p *partition) resumeViewer(index int32) {
 			p.countArrival(index, true)
 		default:
 			p.sessions[index].isResuming = true
+			if p.hasConditions {
+				// web/player aborts its poll and closes its socket when it becomes idle. No token covers a reply to an earlier message.
+				p.clients[index].abortedBeforeStep = p.step
+			}
 		}
 	}
 	p.scheduleRequest(index, p.step)
