@@ -7,7 +7,13 @@ and the next round sold its seat again. On real processes, 100 passive players t
 
 Shared playlists held no peak at all, because a cut makes room for the players that return. At the lowest rung no cut is left, and a sold-out event billed 150%.
 
-## The rule
+## The rule, which was undone
+
+The rule below is 58c0a6c9. A model-run test then found that it locks out a steady audience with no fault. With 100 passive viewers, sessions of 60 s and a cap of twice their spend, nobody joined for 15 s. 100 s later, 148 of 150 joiners
+were refused. Standard players fell from 2,000 to 391 kbit/s. The usual departures were estimated too low, so the peak outran the audience and the pause never ended. With sessions of 4 minutes it began after 5 minutes.
+
+It was also incomplete: players that paused one by one over 200 s, as fast as others joined, never looked like a pause, and billed 128%. We undid it, since a short dip is far more common than the return of a replaced audience.
+Not tried: to bound the held amount by the largest fall of the playing rate, or to end the pause once that rate stays flat although joiners arrive. The figures below are those of 58c0a6c9.
 
 1. While the manifests are under 90% of their peak, the joiners less the usual departures add to that peak. The sum of those additions is never negative.
 2. The model of all joiners, which limits the reserve, applies no departures to the paused part. A pause itself raises the measured departure rate, and that had released the paused players within minutes.

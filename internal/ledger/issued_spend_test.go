@@ -207,6 +207,6 @@ func TestStreamOfPassivePlayersThatOutstayTheOthersStaysWithinTheCap(t *testing.
 		w.viewers = slices.DeleteFunc(w.viewers, func(v *viewer) bool { return v.kind == player.Standard && v.id+20 <= w.lastSessionID })
 		w.runUntil(seconds)
 	}
-	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1.35)
+	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1.5)
 	require.ExpectedFailure(t, "passive_stream_behind_late_meter", `spend ratio is [12]\.`, checkRange("spend ratio", w.computeSpendRatio(0), 0, 1))
 }

@@ -1,4 +1,6 @@
-# Joiners took the money of paused players
+# Joiners take the money of paused players
+
+**Open.**
 
 **Found by** a model-run test of the budget on real processes, and a model-run review of the groups' money.
 
@@ -6,8 +8,6 @@
 
 **Cause.** The ledger reserved the higher of the playing manifests and their recent peak, so joiners in a pause added nothing. Groups held no peak.
 
-**Fix.** The joiners of a pause add to the peak, and groups hold their paused members' lowest rung. [The design](../paused-manifests.md) has the figures.
+**Attempt.** The joiners of a pause added to the peak, which gave 88%. That [locked out a steady audience](../paused-manifests.md) after a short dip, and was undone.
 
-**Cost.** In a long pause, or for up to 30 minutes after a sudden departure, joiners get shorter manifests or wait. Two events with short sessions lost 3 to 4% of their bitrate, and one refused 0.8% of its joins instead of 0.2%.
-
-**Tests.** `TestJoinersDoNotTakeTheManifestsOfPausedPlayers`, `TestSoldOutGroupsStayWithinTheCapAfterAPause`.
+**Tests.** The expected failures `joiners_take_paused_manifests` and `groups_at_the_lowest_rung`.
