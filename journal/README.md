@@ -20,6 +20,8 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [Pacing](pacing.md)
 - [Judging meter readings](meter-plausibility.md)
 - [Late logs as spend](cdn-logs.md)
+- [Routing log lines to one edge](log-routing.md)
+- [Log samples at a window's start](log-samples-at-a-window-start.md)
 - [A log line's identity](log-identity.md)
 - [A PoP's spend from its counter, its logs and its estimates](pop-spend.md)
 - [Seats without the ledger](standing-rate.md)
@@ -84,6 +86,10 @@ These describe the allowances, per-edge accounts and floor reservations that exp
 - [The edge's session table](session-table.md)
 - [One connection for each player](connections.md)
 - [Fewer messages from steady players](fewer-messages.md)
+- [A full edge](full-edge.md)
+- [Where a reconnection's time goes](reconnection.md)
+- [An edge's wake-ups](edge-wakeups.md)
+- [Review of the tests after the changes to connections and report intervals](test-review-connections-and-intervals.md)
 - [The player API](player-api.md)
 - [The transport and the real-time host](transport.md)
 - [Overload](overload.md)

@@ -28,7 +28,7 @@ A standard player's timeout is not ours to set, so only the balancer can shorten
 
 ## The generator
 
-9,000 viewers, six edges on one core, a third of them cut off. With `player.load_balancer`, its connections now have the socket option that HAProxy sets.
+9,000 viewers, six edges on one core, a third of them cut off. For these runs, its connections had the socket option that HAProxy sets. We then removed that, since the shipped nginx file and the chart have no such timeout.
 
 | Build | Median | p99 |
 |---|---|---|

@@ -45,7 +45,7 @@ It compared the simulated players with `web/player`, and ran the trials below, b
 
 # Review of the tests after the changes to paused manifests and reconnection
 
-A second model-run review, which wrote none of the changes, read every change of an existing test, fixture, simulator file and load generator file from d5c3fd84 to f0b252f6.
+A second model-run review, which wrote none of the changes, read every change of an existing test, fixture, simulator file and load generator file from d5c3fd84 to 62486114.
 It ran the trials below on b5643de3, but neither CI nor the project's tests, and of the load generator only three runs without a fault of a node. No checker changed. One limit of an existing assertion became wider.
 
 ## Weaker
@@ -66,7 +66,7 @@ It ran the trials below on b5643de3, but neither CI nor the project's tests, and
 | A simulated arrival is decided with its announced grant (4f5103bf) | Milder than the commits since 1017a7b2, but `openSession` of the real gate calls the same `RecordRequest` before it decides. |
 | A resuming module sends a state, drops a report that crossed a poll by scenario time, and discards replies from before its pause (67a9be23) | Each follows `connection.js`, and the edge must now spend a token. The checker is unchanged. The change removes a reported violation whose history was not kept, so only a repeat of that run can show that this was its cause. |
 | A `telemetry_loss` event drops deferred samples (62cad011) | The edge gets less data, and the oracle is unchanged. It drops all of them even if `fraction` is small, and delays none, so such an event is harsher than its file says. |
-| `TestSoldOutGroupsStayWithinTheCapAfterAPause` must pass, and a new test has the expected failure (58c0a6c9) | Stricter: that failure's pattern now allows under 1.1, and two other limits fall from 1.8 to 1.5 and from 1.5 to 1.35. The new `TestJoinersDoNotTakeTheManifestsOfPausedPlayers` allows passive players 1.01 of the cap. No new test has departures beside joiners, or a gradual pause, and both fail (trials 1 and 2). |
+| 58c0a6c9 tightens three tests, and 62486114 undoes it with the product's change | The earlier tests and limits are as before both commits, and so is the ledger's code. `TestJoinersDoNotTakeTheManifestsOfPausedPlayers` stays as an expected failure, with a limit of 1.6. No test has the dip of trial 1 or the gradual pause of trial 2, which another fix must pass. |
 | `TestUnusedVariantGetsNo503FromAStartedEdge` becomes a test of an unused stream (5444715d) | The statuses are unchanged, and an unused variant must now get 200. |
 | `TestShortenedLogSamplesOfABackupAreDamage` (f00a798e) | It keeps every case, and adds zeros. |
 | The fixtures of `ledger`, `edge`, `playlists`, `hls`, `platformtest` and `test/connections` | They follow new signatures and the gate's new state file, with the same assertions. `batchesFrom` is 0 in the earlier tests. |

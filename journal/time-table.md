@@ -129,3 +129,71 @@ At f541d14, over a veth pair and with the kernel's reception, the same audience 
 
 Do 4 million direct viewers pass under a generator that is as hard as real clients, with the ledger's leader in the lost site? The second attempt left two things unexplained, which one machine does not show:
 why an edge costs twice as much on many machines, and which edges reset connections after the cut. A small cluster with 200,000 viewers gives a profile for the first. Rehearsals at 400,000 check the build, and the full size has the edges' metrics.
+
+## The third attempt: the generator
+
+It now ships every log line, subscribes with the gate's code, and connects as the module does. `steer bench --scenario scenarios/bench/direct.yaml`, alternating, on a quiet machine of 32 AMD EPYC cores:
+
+| Nodes | Clients | Cores | Of those, edges | Stalls, ppm | Replies, p99 ms |
+|---|---|---|---|---|---|
+| 5a9f0395 | Its own generator | 2.50, 2.36, 2.48 | 1.98, 1.88, 1.97 | 148, 74, 118 | 19 |
+| 5a9f0395 | As hard as its real module, reporter and gates | 3.84, 4.16, 4.03 | 3.33, 3.61, 3.50 | 167, 160, 161 | 25 to 27 |
+| 014c36c6 | As hard as its real ones | 2.62, 2.74, 2.48 | 2.00, 2.09, 1.89 | 95, 122, 99 | 31 to 33 |
+
+The medians' ratio is 0.65 under real clients. The two generators have the same audience and lines, but each has its own version's protocols, since the new reporter and gate cannot drive old nodes. Against the old generator's 2.48 it is 1.06,
+so **the goal of 1.68 cores is missed by 0.94.** The edges take 20 µs for a viewer's second, of which the kernel needs about 10 without logs and gates.
+
+| Change | Its gain by itself |
+|---|---|
+| [Each log line to one edge](log-routing.md) | 24% of the edges' cores, at 30,000 viewers |
+| [A TTL of 4 s for steady standard players](fewer-messages.md) | 6% of the edges' cores, 8% of the segments |
+| Two samples in one message of a module | A further 4% and 6% |
+| [Fewer wake-ups](edge-wakeups.md) | 6 to 18% of an edge |
+| Grants only to subscribed gates | 51 gates add 9 to 16% to the edges, not 33 to 39%. Nothing in the benchmark. |
+| One Go processor for the other roles: not kept | 0.10 of their 0.35 cores at 10,000 viewers, in one run. They take a tenth of the cores at full size, and a ledger there needs a second one. |
+
+## The third attempt: the runs
+
+All had five ledgers and five replicas. The ledger's leader was in the lost site, and was replaced. Each ran once. The simulation, of 400,000 viewers, stalled for 104 ppm with 20 regions and 121 with two. One of 4 million had not ended after 8 minutes.
+
+| Run | Build | Lag | Stalls, ppm | kbit/s; simulated | Refused | Reconnection: median, p99 | Cores: edges, others | What it showed |
+|---|---|---|---|---|---|---|---|---|
+| 200,000; 20 edges | 8df19cb2 | 0.3 s | 159 | 3,289; 3,304 | 0.50% | 8.4, 14.3 s | 5.2, 1.3 | The old generator. 26 µs a viewer's second. |
+| 400,000; 477 edges on 24 machines | f63a58fe | 0.8 s | 182 | 3,717 | 2.6% | 8.7, 16.0 s | 57, 15 | An edge's fixed cost saturated the machines. [Streams to dead peers](bugs/unreachable-peers-cost-cpu.md). |
+| 400,000; 45 edges | d5c3fd84 | 0.3 s | 132 | 3,493; 3,546 | 0.39% | 8.0, 14.5 s | 14, 2.7 | 25,000 modules dropped healthy sockets when a stretched TTL ended. Fixed. |
+| 400,000; 48 edges | 62cad011 | 0.4 s | 130 | 3,499; 3,546 | 0.38% | 8.2, 12.0 s | 14, 2.9 | **Passed,** as the one before. In both, the balancer closed silent connections after 3 s. |
+| 4 million; 477 edges | e9d2463c, without that timeout | **39 s** | **348** | 3,702; 3,780 | **1.07%** | 8.6, **79 s** | 155, 17 | Starved generators. **One viewer above a headroom.** |
+| 4 million; 420 edges | c1c12665 | **6.7 s** | **408** | 3,592; 3,780 | **1.19%** | 8.5, **19 s** | 160, 18 | Full edges and a starved pop-agent. **Two headrooms exceeded.** |
+
+**The first run of 4 million** had 443 machines and 1,958 cores. Their hosts withheld 16% of the processor time, and over 45% on one machine in twenty. 40 of the 170 machines of players lagged over 1 s, 28 of them worst in the first 15 s,
+when each process of the largest region opened hundreds of connections for its backend and gates. The other 130 stalled for 141 ppm, refused about 0.6% and reconnected in 13.3 s at p99. No edge shed a connection.
+The checker also found nine audit logs with a missing record. We had healed the cut 3 s before the replicas stopped, so the lost site's were still fetching their history; the second run healed later, and had none.
+
+**The second** opened those connections before time 0. We measured 480 machines of 4 cores for 16 s, gave the best to the players, the worst of the rest to the edges of the site to be cut, and left out 28. The hosts then withheld 5%.
+20 of the 216 machines of players still lagged over 1 s, 17 of them in the first 16 s. Three mistakes were ours:
+
+- **420 edges, in place of the 477 that `countDirectEdges` gives,** to pay for more machines of players. We had underestimated the shared connections. After the cut 44 edges were full, 40 of them in the largest region. They shed 4,800 connections a second, and refused 2,300.
+- **Seven pop-agents on a machine.** One was saturated, and [viewers moved twice as often](bugs/starved-agent-moves-viewers.md).
+- **The build was cut a minute before the generator's fix of [the single arrivals](bugs/generator-resumes-with-its-token.md),** so the run does not test that.
+
+The budget for machines was then used up. The table is of the second run. Shares are of the reachable edges' machines, up to the phase's 90% mark, and are defined as above.
+
+| Phase | Limit | 50%, 90%, last machine | Replies: p50, p99 | Computing, sending, disk, host, idle % | Why the last were last |
+|---|---|---|---|---|---|
+| Start | 0.6 s | 2.9, 3.1, 3.2 s | | 6, 11, 0.1, 5, 78 | Slower machines, and the first election |
+| Connect 3.6 million | 1.4 s: 218 µs each on 560 cores | 52, 52, 53 s | | 11, 21, 0, 6, 62 | The generator paces them |
+| Steady play | 36 cores of edges, as above | The edges took 157 cores, and their tunnels 230 | 23, 194 ms | 13, 34, 0, 5, 48 | |
+| Move the herd | 2.5 s | 7, 7, 9 s | 23, 162 ms | 13, 34, 0, 5, 48 | Not examined; the last four were neither slow nor lagging |
+| Reconnect 1.4 million | 9 s for a module, 13 for a steady standard player | 17, 18, 19 s | 34, 4,120 ms | 23, 46, 0, 10, 21 | Full edges, and the slowest machines had 4 to 8% idle |
+
+## What stands in the way now
+
+1. **Many small edges.** A limit of 20,000 files needs 477 edges of 8,400 viewers. With 840 viewers, one took 0.08 core in a region of 9 and 0.15 in a region of 126, where each sends its health to all others twice a second. That is about a third of its
+   0.32 cores at full size. The edges take 39 µs for a viewer's second there, which is 4.3 times the kernel's limit, against 20 µs on one machine. Higher limits of files and pools would avoid it, and neither was run.
+2. **The generator's own fan-out.** Each of the largest region's 180 processes is a gate of three PoPs, a backend and a balancer for each of its edges. So an edge has 540 gate streams in place of 51, which were 21% of one profile.
+   A session's first grant at an edge goes to all of them: after the cut, the edges wrote 3.1 million grants a second, for 0.3 million signed.
+3. **The first seconds.** All 4 million viewers send their first message within 2 s, and every edge adopts them. Most lags were there. A real audience arrives over minutes.
+4. **The tunnels** take more cores than the edges.
+5. **Joins at a dead edge.** A balancer needs 2.5 s to notice it, which alone refuses 0.35% of this run's joins, against a goal of 0.5%.
+
+The next run needs the default number of edges, a core for each pop-agent of a large region, and the generator's fix.

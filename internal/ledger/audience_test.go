@@ -7,8 +7,8 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
 )
