@@ -172,7 +172,7 @@ The checker also found nine audit logs with a missing record. We had healed the 
 **The second** opened those connections before time 0. We measured 480 machines of 4 cores for 16 s, gave the best to the players, the worst of the rest to the edges of the site to be cut, and left out 28. The hosts then withheld 5%.
 20 of the 216 machines of players still lagged over 1 s, 17 of them in the first 16 s. Three mistakes were ours:
 
-- **420 edges, in place of the 477 that `countDirectEdges` gives,** to pay for more machines of players. We had underestimated the shared connections. After the cut 44 edges were full, 40 of them in the largest region. They shed 4,800 connections a second, and refused 2,300.
+- **420 edges, in place of the 477 that `countDirectEdges` gives,** to pay for more machines of players. We had probably underestimated the shared connections. After the cut 44 edges were full, 40 of them in the largest region. They shed 4,800 connections a second, and refused 2,300.
 - **Seven pop-agents on a machine.** One was saturated, and [viewers moved twice as often](bugs/starved-agent-moves-viewers.md).
 - **The build was cut a minute before the generator's fix of [the single arrivals](bugs/generator-resumes-with-its-token.md),** so the run does not test that.
 
@@ -181,10 +181,10 @@ The budget for machines was then used up. The table is of the second run. Shares
 | Phase | Limit | 50%, 90%, last machine | Replies: p50, p99 | Computing, sending, disk, host, idle % | Why the last were last |
 |---|---|---|---|---|---|
 | Start | 0.6 s | 2.9, 3.1, 3.2 s | | 6, 11, 0.1, 5, 78 | Slower machines, and the first election |
-| Connect 3.6 million | 1.4 s: 218 µs each on 560 cores | 52, 52, 53 s | | 11, 21, 0, 6, 62 | The generator paces them |
+| Connect 3.6 million | 0.9 s: 218 µs each on 840 cores | 52, 52, 53 s | | 11, 21, 0, 6, 62 | The generator paces them |
 | Steady play | 36 cores of edges, as above | The edges took 157 cores, and their tunnels 230 | 23, 194 ms | 13, 34, 0, 5, 48 | |
 | Move the herd | 2.5 s | 7, 7, 9 s | 23, 162 ms | 13, 34, 0, 5, 48 | Not examined; the last four were neither slow nor lagging |
-| Reconnect 1.4 million | 9 s for a module, 13 for a steady standard player | 17, 18, 19 s | 34, 4,120 ms | 23, 46, 0, 10, 21 | Full edges, and the slowest machines had 4 to 8% idle |
+| Reconnect 1.2 million | 9 s for a module, 13 for a steady standard player | 17, 18, 19 s | 34, 4,120 ms | 23, 46, 0, 10, 21 | Full edges, and the slowest machines had 4 to 8% idle |
 
 ## What stands in the way now
 
