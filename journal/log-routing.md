@@ -48,7 +48,7 @@ All ran on four cores of a busy machine. A real reporter followed a log of 500,0
 | Passive players with only video lines, 4 edges | 8df19cb2, one run | 207,000 | 50,000 | 0.62 | 0.64 |
 | | Routed, one run | 120,000 | 120,000 | 0.34 | 0.77 |
 
-`scenarios/bench/direct.yaml` ran with 30,000 viewers for 75 s, three times each in turn, on the same nodes. The generator wrote 3.0 million lines, and lost none. The branch `logs-baseline` has the generator of the first row.
+`scenarios/bench/direct.yaml` ran with 30,000 viewers for 75 s, three times each in turn, on the same nodes. The generator wrote 3.0 million lines, and lost none. A build that we did not keep had the generator of the first row.
 
 | Shipping | Cores of the six edges | Stalls, ppm | Cores of the two generators | Their lag, ms |
 |---|---|---|---|---|
