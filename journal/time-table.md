@@ -196,4 +196,4 @@ The budget for machines was then used up. The table is of the second run. Shares
 4. **The tunnels** take more cores than the edges.
 5. **Joins at a dead edge.** A balancer needs 2.5 s to notice it, which alone refuses 0.35% of this run's joins, against a goal of 0.5%.
 
-The next run needs the default number of edges, a core for each pop-agent of a large region, and the generator's fix.
+The next run needs the default number of edges, a core for each pop-agent of a large region, and the fixes of the generator and of [the agent's lost answers](bugs/headroom-at-a-starved-agent.md).

@@ -40,6 +40,10 @@ type advertSpan struct {
 	limit                 amount
 }
 
+// reset forgets all limits. It keeps the acknowledgements, because the PoP resends a report whose answer it has not received, and this
+// process or its heir may have granted from that offer.
+func (a *adverts) reset() { *a = adverts{acknowledgements: a.acknowledgements} }
+
 // record adds a report that gives its headroom to this agent. It ignores one that is not the newest.
 func (a *adverts) record(now clock.Millis, report telemetry.PopReport) {
 	if report.At <= a.lastReportAt {

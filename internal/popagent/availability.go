@@ -35,7 +35,7 @@ func (a *Agent) fenceIfReplaced(now, newestStartedAt clock.Millis) {
 	a.fencedUntil = now + topology.FenceDuration
 	for _, p := range a.pops {
 		if p != nil && !p.isDeclared {
-			p.tokens.adverts = adverts{}
+			p.tokens.adverts.reset()
 		}
 	}
 }

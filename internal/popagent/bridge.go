@@ -24,11 +24,11 @@ func (a *adverts) bridge(now clock.Millis, report telemetry.PopReport) {
 	case a.isTakingOver(a.addressedAt):
 		// Only a process that the reports name can continue a takeover.
 	case (report.ValidFor == 0) != (a.lastValidFor == 0):
-		*a = adverts{}
+		a.reset()
 	case report.ValidFor != 0:
 		a.recordUnacknowledgedOffer(report)
 	case now-a.addressedAt > maxBacklogAge || !a.isNextPeriodic(report):
-		*a = adverts{}
+		a.reset()
 	default:
 		a.record(now, report)
 		a.horizon = min(a.horizon, a.addressedAt+bridgeDuration-maxClockDifference)

@@ -254,7 +254,7 @@ func (a *Agent) loseTerm(now clock.Millis, other *peer) {
 func (p *popState) abandon(now clock.Millis) {
 	p.tokens.accounts, p.inheritedAt = accountTable{}, 0
 	if !p.isDeclared {
-		p.tokens.adverts = adverts{}
+		p.tokens.adverts.reset()
 	}
 	for index, lease := range p.leases {
 		p.leases[index] = edgeLease{edge: lease.edge, weight: lease.weight, heldAt: lease.heldAt, conflictAt: now + maxClockDifference}

@@ -206,3 +206,21 @@ func TestHeirKeepsToACutThatWasAcknowledgedAfterTheLastMirror(t *testing.T) {
 		c.requireHeadroomKept(t, fmt.Sprint("isCutLost = ", isCutLost))
 	}
 }
+
+// Without the witness, the standby gets the PoP only by a release, which follows the resent reports in the same request.
+func TestResentOfferIsAcknowledgedAfterARelease(t *testing.T) {
+	for pause := clock.Millis(0); pause <= 9*clock.Second; pause += clock.Second {
+		for _, lossDuration := range []clock.Millis{clock.Second, 5 * clock.Second} {
+			c := newAgentCluster(offeredAdverts, 1)
+			c.run(40 * clock.Second)
+			c.demand = 5
+			c.current[witnessIndex].isDead, c.current[primaryIndex].isPaused = true, true
+			c.run(pause)
+			c.current[primaryIndex].isPaused, c.losesPrimaryAnswers = false, true
+			c.run(lossDuration)
+			c.losesPrimaryAnswers = false
+			c.run(40 * clock.Second)
+			c.requireHeadroomKept(t, fmt.Sprintf("pause of %d ms, answers lost for %d ms", pause, lossDuration))
+		}
+	}
+}

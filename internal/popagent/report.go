@@ -84,7 +84,7 @@ func (a *Agent) recordAdvert(now clock.Millis, p *popState, report telemetry.Pop
 		isLate := now-advertised.addressedAt > maxBacklogAge
 		if isLate && advertised.lastReportAt > advertised.addressedAt || advertised.isBridging && advertised.isTakingOver(advertised.addressedAt) {
 			// Another process may have had the reports of the bridge.
-			*advertised = adverts{}
+			advertised.reset()
 		}
 		if report.ValidFor != 0 {
 			advertised.recordUnacknowledgedOffer(report)
@@ -101,6 +101,6 @@ func (a *Agent) recordAdvert(now clock.Millis, p *popState, report telemetry.Pop
 			a.releasePop(now, a.openPeer(peerID), report.Pop)
 		}
 		// The other agent may grant this headroom, so the next report for this agent starts a takeover.
-		*advertised = adverts{}
+		advertised.reset()
 	}
 }

@@ -102,3 +102,16 @@ func TestHistoryHasTheOffersInForce(t *testing.T) {
 	}
 	requireEqual(t, "adverts", actual, "1 at 1000; 3 at 2000; 0 at 8000; 21 at 17000; 0 at 26000; ")
 }
+
+func TestHistoryHasAnOfferWhoseAnswerWasOvertaken(t *testing.T) {
+	f := newFieldViewer(t, "integrations: [managed]", "")
+	for _, at := range []clock.Millis{8000, 14_000, 0, 16_000} {
+		f.Acknowledge(telemetry.PopReport{At: origin + at, ValidFor: 10_000, Headroom: 1 + int64(at/1000)}, telemetry.AdvertAck{EffectiveAt: origin + at + 4000})
+	}
+	f.Finish()
+	actual := ""
+	for _, advert := range f.listRecords(history.TypeAdvert) {
+		actual += fmt.Sprintf("%d at %d; ", advert.Headroom, advert.TimeMs)
+	}
+	requireEqual(t, "adverts", actual, "1 at 0; 0 at 6000; 9 at 8000; 15 at 14000; 17 at 16000; 0 at 22000; ")
+}

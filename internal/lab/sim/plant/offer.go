@@ -9,6 +9,10 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
+// maxAnswerOvertaking bounds the time by which a report that one pop-agent answers can be older than one that the other has answered.
+// A reporter resends a report for 15 s.
+const maxAnswerOvertaking = 30 * clock.Second
+
 // offer is an acknowledged advert with a lifetime. Its times are scenario times.
 type offer struct {
 	effectiveAt, expiresAt clock.Millis
@@ -34,8 +38,8 @@ func (p *Pop) Acknowledge(report telemetry.PopReport, ack telemetry.AdvertAck) {
 	slices.SortFunc(schedule.pending, func(a, b offer) int {
 		return cmp.Or(cmp.Compare(a.effectiveAt, b.effectiveAt), cmp.Compare(a.expiresAt, b.expiresAt))
 	})
-	// Answers can be late by any time, but they come in order, and no later offer takes effect before this one was made.
-	p.recordOffers(report.At - origin - 1)
+	// One agent's answers come in order, and no offer takes effect before it was made.
+	p.recordOffers(report.At - origin - maxAnswerOvertaking)
 }
 
 // recordOffers writes each change of the headroom in force up to the time until.
