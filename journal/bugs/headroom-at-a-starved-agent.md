@@ -15,7 +15,10 @@ The agents' tests had never lost an answer.
 
 **Cost.** None. The run was not repeated.
 
-**What remains.** If an agent dies after an answer was lost, nobody repeats that answer. It has then admitted within an offer that the PoP made, and never saw acknowledged.
+**What remains.** If an agent dies or is cut off after an answer was lost, nobody repeats that answer: a cut-off one answers 503. It and its heir then admit within an offer that the PoP made, and never saw acknowledged.
+
+A model-run test confirmed the fix on real processes, and found that rest: the heir admitted 100 viewers under an offer of 100, while the last acknowledged one was 5. With lost answers among the random faults, 491 of 10,252 seeds still have such a window,
+against 2,286 before, and 150 of them have no death. One seed with duplicate witnesses newly fails. None exceeded a repeated lower offer. By its reading, the PoP's record is no more lenient.
 
 **Tests.** `TestResentOfferIsAcknowledgedAfterARelease`, `TestHistoryHasAnOfferWhoseAnswerWasOvertaken`.
 

@@ -23,8 +23,12 @@ func openFile(name string, flags int) (File, error) {
 }
 
 func (systemFS) Create(name string) (File, error) {
+	if err := os.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	return openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 }
+
 func (systemFS) Open(name string) (File, error) { return openFile(name, os.O_RDONLY) }
 func (systemFS) OpenReadWrite(name string) (File, error) {
 	return openFile(name, os.O_RDWR|os.O_CREATE)

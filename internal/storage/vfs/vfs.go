@@ -18,6 +18,7 @@ type File interface {
 
 // FS is a file system. The methods without a comment behave as the functions of package os.
 type FS interface {
+	// Create replaces an existing file by a new one, so a reader that has it open keeps its content.
 	Create(name string) (File, error)
 	Open(name string) (File, error)
 	// OpenReadWrite creates the file if it does not exist.
