@@ -87,9 +87,14 @@ func TestInstalledChartServesViewers(t *testing.T) {
 	}
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
-			if !s.queryPrometheus(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m")) {
-				t.Errorf("the query %s has no result", target.Expr)
-			}
+			// A viewer counts from its join, but its bitrate only from a later poll.
+			launchertest.WaitUntil(t, "the query "+target.Expr+" has a result", func() bool {
+				hasResult := s.queryPrometheus(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
+				if !hasResult {
+					pollViewers()
+				}
+				return hasResult
+			})
 		}
 	}
 }
