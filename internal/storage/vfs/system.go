@@ -23,8 +23,9 @@ func openFile(name string, flags int) (File, error) {
 }
 
 func (systemFS) Create(name string) (File, error) {
-	if err := os.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	// os.Remove would also remove an empty directory.
+	if err := unix.Unlink(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, &fs.PathError{Op: "unlink", Path: name, Err: err}
 	}
 	return openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 }
