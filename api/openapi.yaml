@@ -313,7 +313,7 @@ paths:
         "101":
           description: >-
             The lines of a 200, for the subscribed sessions only. A command is a line of one character and a session's 16 hexadecimal digits.
-            The edge sends ? for each of its sessions at the start, and to all gates before the first grants of a session, on the same line.
+            The edge sends ? for each of its sessions at the start, and to all gates for a new one. If it has just directed that session to the PoP, the grant follows on the same line.
             The gate sends + to subscribe, - to unsubscribe, and * to subscribe and get a ? if the edge has the session.
         "400":
           description: The PoP is unknown or belongs to another provider.

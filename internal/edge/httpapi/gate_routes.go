@@ -205,14 +205,20 @@ func (g *popGates) routePush(now clock.Millis, push *edge.GatePush) {
 	}
 	isUrgent := isArriving || !isDeferrable(now, &route.newest, push)
 	route.newest, route.pushedAt, route.announcedCount = *push, now, 0
-	isAnnounced := now < route.announceUntil
+	isQuery := now < route.announceUntil
+	// A session that has only changed its edge has a gate, which gets the grant by answering the query.
+	isAnnounced := isQuery && now-push.MovedAt < clock.FromDuration(pushstream.AnnouncementLifetime)
 	if isAnnounced {
 		route.announcedCount = g.openedCount
 	}
 	grant := &sharedGrant{push: *push}
 	for _, stream := range g.streams {
+		line := gateLine{session: push.Session, isQuery: isQuery && stream.takesCommands}
 		if isAnnounced || !stream.takesCommands || slices.Contains(route.subscribers, stream) {
-			stream.queueLine(gateLine{session: push.Session, grant: grant, isQuery: isAnnounced && stream.takesCommands}, isUrgent)
+			line.grant = grant
+		}
+		if line.isQuery || line.grant != nil {
+			stream.queueLine(line, isUrgent)
 		}
 	}
 }

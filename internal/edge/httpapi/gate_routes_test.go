@@ -40,6 +40,8 @@ type pushEdge struct {
 	accepted  chan net.Conn
 	done      <-chan struct{}
 	transport http.Transport
+	// movedAt has the time at which the edge directed each session to the PoP, and 0 for an adopted one.
+	movedAt map[uint64]clock.Millis
 }
 
 func (e *pushEdge) Accept() (net.Conn, error) {
@@ -73,7 +75,12 @@ func (e *pushEdge) dial(context.Context, string, string) (net.Conn, error) {
 func (e *pushEdge) push(kbps uint32, sessions ...uint64) {
 	var pushes []edge.GatePush
 	for _, session := range sessions {
-		pushes = append(pushes, edge.GatePush{Session: session, Pop: popB, IssuedAt: *e.now, Grant: player.Grant{Kbps: kbps, CeilingUntil: *e.now + hold}})
+		if _, isKnown := e.movedAt[session]; !isKnown {
+			e.movedAt[session] = *e.now
+		}
+		pushes = append(pushes, edge.GatePush{
+			Session: session, Pop: popB, IssuedAt: *e.now, MovedAt: e.movedAt[session], Grant: player.Grant{Kbps: kbps, CeilingUntil: *e.now + hold},
+		})
 	}
 	e.server.PublishGatePushes(*e.now, e.clockID, pushes)
 	synctest.Wait()
@@ -86,7 +93,7 @@ func runPushWorld(t *testing.T, edgeCount int, test func(w *pushWorld)) {
 		defer w.running.Wait()
 		defer cancel()
 		for range edgeCount {
-			e := &pushEdge{fixture: newFixture(t), clockID: 1, accepted: make(chan net.Conn), done: ctx.Done()}
+			e := &pushEdge{fixture: newFixture(t), clockID: 1, accepted: make(chan net.Conn), done: ctx.Done(), movedAt: map[uint64]clock.Millis{}}
 			e.transport.DialContext = e.dial
 			w.running.Go(func() { _ = (&http.Server{Handler: e.mux}).Serve(e) })
 			w.edges = append(w.edges, e)
@@ -183,6 +190,18 @@ func TestGrantIsSignedOnceAndGoesOnlyToItsGate(t *testing.T) {
 		}
 		expectEqual(t, "signed grants", readCounter(e.server.gates.signedCount), 2*gateCount)
 		expectEqual(t, "sent grants", readCounter(e.server.gates.pushCount), gateCount*gateCount+gateCount)
+	})
+}
+
+func TestGrantOfAnAdoptedSessionGoesOnlyToItsGate(t *testing.T) {
+	runPushWorld(t, 1, func(w *pushWorld) {
+		e, serving, other := w.edges[0], w.startGate(1), w.startGate()
+		e.movedAt[1] = 0
+		e.push(600, 1)
+		serving.expectGrants("1:600")
+		expectEqual(t, "sent grants", readCounter(e.server.gates.pushCount), 1)
+		other.request(1)
+		other.expectGrants("1:600")
 	})
 }
 

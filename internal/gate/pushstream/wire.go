@@ -2,8 +2,9 @@
 //
 // A gate has one stream from each edge. Neither knows beforehand which gate of a PoP serves a session, or which edge it polls:
 //
-//   - An edge announces its first grant for a session on a PoP to all gates of that PoP. A gate that serves the session subscribes.
+//   - An edge that directs a session to a PoP announces the grant to all gates of that PoP. A gate that serves the session subscribes.
 //     Any other holds the line, unverified, for AnnouncementLifetime. Later grants go only to the subscribers.
+//   - An edge that adopts a playing session sends all those gates only a Query.
 //   - At a session's first request, a gate subscribes at every edge. An edge keeps nothing for a session that it does not have.
 //   - An edge answers a subscription with the newest grant that the gate has missed, and starts each stream with a Query for each
 //     of its sessions. So a restart of either end, or a lost stream, loses no cut.
