@@ -197,3 +197,8 @@ The budget for machines was then used up. The table is of the second run. Shares
 5. **Joins at a dead edge.** A balancer needs 2.5 s to notice it, which alone refuses 0.35% of this run's joins, against a goal of 0.5%.
 
 The next run needs the default number of edges, a core for each pop-agent of a large region, and the fixes of the generator and of [the agent's lost answers](bugs/headroom-at-a-starved-agent.md).
+
+## The fourth attempt: the question
+
+Why do the generators of the largest region lag in the first seconds and after the cut, and which joins are refused? The announcements that a generator receives grow with its region, so one machine does not show that.
+The smallest cluster that does has that region alone: 1.06 million viewers and 126 edges. The full size then checks the headroom after the fixes of the pop-agent.
