@@ -7,12 +7,13 @@ import (
 	"kiwara.example/steer/internal/gate"
 )
 
-// ListGateKeys returns the keys that sign the grants of provider's gates: one for each of its accepted tokens.
-func (s *Store) ListGateKeys(provider string) (keys []gate.Key) {
-	for digest, scope := range s.current.Load().providerScopes {
-		if scope.Provider == provider {
-			keys = append(keys, gate.DeriveKey(digest))
-		}
+// ListGateKeys returns the keys that sign the grants of provider's gates: one for each of its accepted tokens. The caller must not change them.
+func (s *Store) ListGateKeys(provider string) []gate.Key { return s.current.Load().gateKeys[provider] }
+
+func (s *secrets) deriveGateKeys() map[string][]gate.Key {
+	keys := map[string][]gate.Key{}
+	for digest, scope := range s.providerScopes {
+		keys[scope.Provider] = append(keys[scope.Provider], gate.DeriveKey(digest))
 	}
 	return keys
 }

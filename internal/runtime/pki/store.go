@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/gate"
 )
 
 // ReloadInterval is the longest time until a running node uses a changed file.
@@ -35,6 +36,7 @@ type secrets struct {
 	accepted       map[Credential][]value
 	providers      []Credential
 	providerScopes map[value]Scope
+	gateKeys       map[string][]gate.Key
 	keys           map[KeyPurpose][]Key
 }
 
@@ -64,6 +66,7 @@ func (s *Store) Reload() error {
 		loaded.accepted[credential] = selectLoaded(digests, previous.accepted[credential], err, &failures)
 	}
 	loaded.providerScopes = loaded.buildProviderScopes()
+	loaded.gateKeys = loaded.deriveGateKeys()
 	if s.node.Role == config.RoleEdge || s.node.Role == config.RolePopAgent {
 		for _, purpose := range KeyPurposes {
 			keys, err := loadKeys(buildKeyPath(s.directory, purpose))
