@@ -206,7 +206,8 @@ func (g *popGates) routePush(now clock.Millis, push *edge.GatePush) {
 	isUrgent := isArriving || !isDeferrable(now, &route.newest, push)
 	route.newest, route.pushedAt, route.announcedCount = *push, now, 0
 	isQuery := now < route.announceUntil
-	// A session that has only changed its edge has a gate, which gets the grant by answering the query.
+	// A session that has only changed its edge has a gate, which gets the grant by answering the query. That waits for the
+	// next heartbeat, because the edges adopt a lost site's sessions at once.
 	isAnnounced := isQuery && now-push.MovedAt < clock.FromDuration(pushstream.AnnouncementLifetime)
 	if isAnnounced {
 		route.announcedCount = g.openedCount
@@ -218,7 +219,7 @@ func (g *popGates) routePush(now clock.Millis, push *edge.GatePush) {
 			line.grant = grant
 		}
 		if line.isQuery || line.grant != nil {
-			stream.queueLine(line, isUrgent)
+			stream.queueLine(line, isUrgent && line.grant != nil)
 		}
 	}
 }

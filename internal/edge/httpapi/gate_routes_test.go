@@ -198,6 +198,8 @@ func TestGrantOfAnAdoptedSessionGoesOnlyToItsGate(t *testing.T) {
 		e, serving, other := w.edges[0], w.startGate(1), w.startGate()
 		e.movedAt[1] = 0
 		e.push(600, 1)
+		serving.expectGrants("")
+		w.advance(gateHeartbeatInterval)
 		serving.expectGrants("1:600")
 		expectEqual(t, "sent grants", readCounter(e.server.gates.pushCount), 1)
 		other.request(1)
