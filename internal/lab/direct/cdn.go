@@ -114,7 +114,7 @@ func (c *Client) requestGrant(target *edgeTarget, pop topology.PopID, state *pla
 			return text, err
 		}
 		if !strings.Contains(encoded, gate.IfKnown) {
-			return askEdge(self.edges[rand.N(len(self.edges))], encoded)
+			return askEdge(c.selectGateEdge(self), encoded)
 		}
 		if found, isFound := self.FindEdge(c.ctx, state.Session, target); isFound {
 			return askEdge(found, encoded)
@@ -125,6 +125,16 @@ func (c *Client) requestGrant(target *edgeTarget, pop topology.PopID, state *pla
 		return gate.Grant{}, err
 	}
 	return c.verifyGrant(text, pop)
+}
+
+// selectGateEdge returns a random edge of self. Like steer gate, it takes a failing one only if all are.
+func (c *Client) selectGateEdge(self *selfRunGate) (target *edgeTarget) {
+	for _, index := range rand.Perm(len(self.edges)) {
+		if target = self.edges[index]; c.IsEdgeDown == nil || !c.IsEdgeDown(target.name) {
+			break
+		}
+	}
+	return target
 }
 
 // RecordGateRequest is plant.World.OnGateRequest.
@@ -140,7 +150,7 @@ func (c *Client) RecordGateRequest(pop topology.PopID, state *playback.State) (a
 	}
 	// The plant has its own model of such an arrival's grant, so the request only loads the edges.
 	go func(state playback.State) {
-		_, err := c.requestGrant(self.edges[rand.N(len(self.edges))], pop, &state, url.Values{})
+		_, err := c.requestGrant(c.selectGateEdge(self), pop, &state, url.Values{})
 		c.runLocked(func() { c.recordInvalidReply(err) })
 	}(*state)
 	return announced
