@@ -87,7 +87,7 @@ const clockProofTimeout = 2 * clock.Second
 // CanDateGrants reports whether a starting edge has learned all the clocks that it will. Until then it must leave requests
 // waiting: it would take valid grants for expired, and a ceiling that may not rise would stay at the lowest rung.
 func (e *Edge) CanDateGrants(now clock.Millis) bool {
-	hasPeerClocks := len(e.peers.peers) == 0 || e.clocks.hasPeerMessage
+	hasPeerClocks := len(e.peers.peers) == 0 && !e.env.Self.IsMember() || e.clocks.hasPeerMessage
 	return hasPeerClocks && e.tokens.acceptedAt != 0 || now-e.env.StartedAt >= clockProofTimeout
 }
 

@@ -87,12 +87,12 @@
 //   - It gets SIGTERM: It hands over like a named edge. The nodes forget it 2 s after its exit.
 //   - It is killed or cut off: steer status shows it as silent, and steer freeze as unconfirmed, for 15 s. Then it is
 //     forgotten, and its viewers count only where they reconnect.
-//   - It reaches fewer roles than another member, or fewer PoPs' grantors than half of them: It fails /readyz and closes
-//     its connections. An outage of a whole role leaves all members ready.
+//   - Another member is better by the rule in readiness.go: It fails /readyz and closes its connections. An outage of
+//     a whole role leaves all members ready.
 //   - The pool has no member: The pool counts as one silent edge.
 //
-// Members do not talk to each other. Their pop-agents and controllers store the freeze, and relay it, the best member's
-// health and the lists of live edges and of their clocks.
+// Members do not talk to each other. Their pop-agents and controllers store the freeze, and relay it, the members'
+// health (to named edges too) and the lists of live edges and of their clocks.
 // Give the pop-agents an admin_address, so that steer freeze works without the
 // ledgers.
 //

@@ -129,7 +129,8 @@ func (e *Edge) Receive(now clock.Millis, from topology.NodeID, payload proto.Mes
 		} else {
 			e.clocks.recordProven(now, m.ObservedClocks...)
 		}
-		e.clocks.hasPeerMessage = true
+		// A relay tells a named edge no clocks.
+		e.clocks.hasPeerMessage = e.clocks.hasPeerMessage || e.env.Self.IsMember() || m.Clock != 0
 		if e.clocks.recordPeer(now, m.Clock) {
 			// The new incarnation needs its predecessor's clock before the first session returns.
 			e.peers.sentAt = 0
@@ -153,16 +154,11 @@ func (e *Edge) Tick(now clock.Millis) {
 	e.clocks.deleteExpired(now)
 	e.clocks.storeFile(now, e.env)
 	e.supply.update(now, e.limiter)
-	e.peers.update(now, health{
+	e.exchangeHealth(now, health{
 		hasTokens:  now-e.tokens.acceptedAt <= cutOffTimeout,
 		hasBatches: now-e.leases.appliedAt <= cutOffTimeout,
 		hasCredit:  e.limiter.IsConfirmed(now) && e.supply.isKnown,
-	}, e.tokens.listGrantedPops(now), &e.clocks, e.Handler, e.leases)
-}
-
-// ShouldRedirect reports whether a new session should use another edge. A full edge keeps the sessions that it has.
-func (e *Edge) ShouldRedirect(now clock.Millis) bool {
-	return e.peers.shouldRedirect(now, now, true) || hasLasted(now, e.peers.fullerSince)
+	})
 }
 
 // IsDraining reports whether the edge is about to stop.

@@ -45,10 +45,15 @@ func TestFullEdgeStaysReadyBesideAWorsePeerWithRoom(t *testing.T) {
 		report := &message.EdgeHealth{HasTokens: true, HasBatches: true, HasCredit: true, GrantedPops: pops}
 		edit(report)
 		e.Receive(f.now, "edge-2", report)
-		if hasPeer := e.peers.hasPeerWithRoom(f.now, own, pops); hasPeer != (description == "is as healthy") {
+		hasPeerWithRoom := func(now clock.Millis) bool {
+			e.peers.updateSiblings(now)
+			e.updateReadiness(now, own, pops)
+			return !e.LacksPeerWithRoom()
+		}
+		if hasPeer := hasPeerWithRoom(f.now); hasPeer != (description == "is as healthy") {
 			t.Errorf("hasPeerWithRoom is %t for a peer that %s", hasPeer, description)
 		}
-		if e.peers.hasPeerWithRoom(f.now+cutOffTimeout+clock.Second, own, pops) {
+		if hasPeerWithRoom(f.now + cutOffTimeout + clock.Second) {
 			t.Errorf("hasPeerWithRoom is true for a silent peer that %s", description)
 		}
 	}

@@ -53,10 +53,21 @@ func (e *Edge) isBehindPeer(now clock.Millis, shard topology.ShardID) bool {
 	completeUntil := e.leases.groups[shard].log.GetCompleteUntil()
 	// One record is on its way to every edge at times.
 	missedAfter := completeUntil + 3*clock.FromDuration(e.GetTopology().Deployment.Policy.Period)/2
-	hasMissedRecords := slices.ContainsFunc(e.peers.peers, func(other peer) bool {
+	isAhead := func(other peer) bool {
 		return other.isReachable(now) && clock.Millis(other.report.GetGroupsCompleteUntilMs()[uint32(shard)]) > missedAfter
-	})
-	return now > completeUntil && (hasMissedRecords || e.peers.worseSince != 0 || e.peers.shouldRedirect(now, now, true))
+	}
+	return now > completeUntil && (slices.ContainsFunc(e.peers.peers, isAhead) || slices.ContainsFunc(e.peers.relays, isAhead) ||
+		e.peers.worseSince != 0 || e.peers.shouldRedirect(now, now, true))
+}
+
+// LacksGroupDecisions reports whether another edge has newer group decisions of any shard.
+func (e *Edge) LacksGroupDecisions(now clock.Millis) bool {
+	for shard := range topology.ShardID(len(e.leases.groups)) {
+		if e.leases.groups[shard].log.GetCompleteUntil() != 0 && e.isBehindPeer(now, shard) {
+			return true
+		}
+	}
+	return false
 }
 
 // listGroupProgress returns EdgeHealth.GroupsCompleteUntilMs.

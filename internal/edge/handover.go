@@ -50,6 +50,8 @@ func (p *peerTracker) updateStart(now clock.Millis, own health) {
 	age := now - p.env.StartedAt
 	h.isStarting = age < startTimeout && own != health{true, true, true}
 	// A peer's first report may take a handshake and a healthInterval.
-	mayHaveTarget := slices.ContainsFunc(p.peers, func(other peer) bool { return other.isAvailable(now) || other.report == nil && age < 2*healthInterval })
+	awaitsReport := func(other peer) bool { return other.report == nil && age < 2*healthInterval }
+	mayHaveTarget := slices.ContainsFunc(p.siblings, func(other sibling) bool { return other.isAvailable() }) ||
+		slices.ContainsFunc(p.peers, awaitsReport) || slices.ContainsFunc(p.relays, awaitsReport)
 	h.isRedirecting = h.isStarting && mayHaveTarget
 }

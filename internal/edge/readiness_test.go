@@ -1,10 +1,8 @@
 package edge
 
 import (
-	"errors"
 	"testing"
 
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/protocol/message"
@@ -78,23 +76,4 @@ func TestEdgeServesNoPlaylistOfAShardWhoseRecordsOnlyAPeerGets(t *testing.T) {
 	deliverRecords(1, f.edges[:]...)
 	deliverRecords(10)
 	expectServing("without a leader", true, true)
-}
-
-func TestNamedEdgeServesNoPlaylistOfAShardWhoseRecordsOnlyAPoolGets(t *testing.T) {
-	deployment := roletest.NewDeployment()
-	deployment.Nodes[1].IsPool = true
-	f := newRegionFixture(deployment)
-	for second := range 10 {
-		for index, e := range f.edges {
-			if index == 1 || second == 0 {
-				e.leases.groups[0].log.Apply(&message.GroupUpdate{CompleteUntilMs: int64(f.now)})
-			}
-		}
-		f.advance(clock.Second)
-	}
-	var violation error
-	if f.edges[0].RequestSchedule(f.now, group.ID{}, 0).CompleteUntil != 0 {
-		violation = errors.New("the named edge serves playlists without the shard's last 9 records")
-	}
-	require.ExpectedFailure(t, "named-edge-beside-a-pool", "serves playlists", violation)
 }

@@ -114,14 +114,12 @@ func (e *Edge) handleReport(now clock.Millis, report *player.Report, directive *
 	}
 	e.recordTTL(now, s, report, directive)
 	e.tokens.isJoining = false
-	isWaiting := report.Path == topology.NoPop && directive.MoveTo == topology.NoPop
-	if isWaiting {
+	if report.Path == topology.NoPop && directive.MoveTo == topology.NoPop {
 		e.counters.WaitingJoinCount++
 	} else if report.Path == topology.NoPop {
 		s.playback.path = directive.MoveTo
 	}
-	directive.RedirectToPeer = e.peers.shouldRedirect(now, s.createdAt, isWaiting) || isWaiting && e.shouldRedirectJoiners(now) ||
-		directive.MoveTo == topology.NoPop && e.needsPeersTokens(now, report)
+	directive.RedirectToPeer = e.shouldRedirectSession(now, s.createdAt, report, directive.MoveTo)
 	if directive.RedirectToPeer {
 		e.limiter.Deactivate(now, &s.charge)
 		e.dispatcher.RemoveSession(&s.dispatch)

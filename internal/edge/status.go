@@ -280,7 +280,7 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 		}
 	}
 	switch {
-	case e.ShouldRedirect(now) || e.peers.handover.isDraining:
+	case e.ShouldRedirectJoin(now) || e.peers.handover.isDraining:
 		result.UnreadyReason = "it is starting, stopping, cut off or full, and sends its players to a peer"
 	case e.tokens.acceptedAt == 0:
 		result.UnreadyReason = "it has not reached a pop-agent yet"

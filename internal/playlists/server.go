@@ -87,6 +87,8 @@ func (s *Server) ServePlaylist(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	if r.schedule = s.requestSchedule(r.group, r.pop); r.schedule.CompleteUntil == 0 {
+		// A layer-4 balancer would otherwise keep the CDN at this edge.
+		writer.Header().Set("Connection", "close")
 		http.Error(writer, "this edge lacks the group's decisions; try another", http.StatusServiceUnavailable)
 		return
 	}

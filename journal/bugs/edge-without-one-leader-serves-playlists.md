@@ -10,6 +10,6 @@ Found by a model-run test of pools and groups.
 
 **Cost.** About 11 bytes for each shard with shared playlists in `EdgeHealth`. The edge stays ready, and its own sessions of that shard keep their held leases.
 
-**Open.** Named edges and members exchange no health, so a region's only named edge beside a pool still has the bug.
+A region's only named edge beside a pool [kept the bug](named-edge-beside-a-pool.md) for longer.
 
 **Tests.** `TestEdgeServesNoPlaylistOfAShardWhoseRecordsOnlyAPeerGets`, `TestRelayRepeatsTheFurthestRecentProgressOfEachShard`.

@@ -19,4 +19,4 @@ A model-run test of that fix found three more faults:
 **Cost.** The process's other files have 1,024 descriptors, not 2,048. A shed player pays a handshake for each poll until it reaches an edge with room.
 
 **Tests.** `TestEdgeAtItsLimitEvictsAndThenIsUnreadyWhileAPeerHasRoom`, `TestFullEdgeGivesWayOnlyWhileAPeerHasRoom`, `TestFullEdgeStaysReadyBesideAWorsePeerWithRoom`, `TestUnreadyPeerHasNoRoom`, `TestRedirectionSkipsThePeersWithoutRoom`,
-`TestPoolIsFullOnlyIfAllOfItsHealthiestMembersAre`, `TestEdgeAboveItsLimitAnswersAFurtherPlayerOnceAndKeepsOtherClients`.
+`TestFullNamedEdgeGivesWayToAPoolWithRoom`, `TestEdgeAboveItsLimitAnswersAFurtherPlayerOnceAndKeepsOtherClients`.

@@ -62,24 +62,48 @@ func (t *Topology) WithMembers(adminAddresses map[NodeID]string) *Topology {
 	return &expanded
 }
 
-// ListEdgePeers returns, in ascending order, the nodes with which edge exchanges its health. For a named edge, these are the
-// other named edges of its regions. The members of a pool do not know each other, so their pop-agents and controllers relay it.
+// ListEdgePeers returns, in ascending order, the other named edges of the regions of the named edge. A pool's member has none.
 func (t *Topology) ListEdgePeers(edge NodeID) (peers []NodeID) {
+	if edge.IsMember() {
+		return nil
+	}
 	for _, id := range t.ListEdgeRegions(edge) {
-		region := &t.Regions[id]
-		if !edge.IsMember() {
-			peers = append(peers, region.Edges...)
-			continue
-		}
-		for _, pop := range region.Pops {
-			peers = append(peers, t.Pops[pop].ListAgents()...)
-		}
-		for _, shard := range region.Shards {
-			peers = append(peers, t.Shards[shard].Replicas...)
-		}
+		peers = append(peers, t.Regions[id].Edges...)
 	}
 	slices.Sort(peers)
 	return slices.DeleteFunc(slices.Compact(peers), func(id NodeID) bool { return id == edge || t.IsPool(id) })
+}
+
+// ListHealthRelays returns, in ascending order, the pop-agents and controllers of those regions of edge that have a pool. No edge
+// knows a pool's members, so these nodes relay their health.
+func (t *Topology) ListHealthRelays(edge NodeID) (relays []NodeID) {
+	for _, id := range t.ListEdgeRegions(edge) {
+		region := &t.Regions[id]
+		if !slices.ContainsFunc(region.Edges, t.IsPool) {
+			continue
+		}
+		for _, pop := range region.Pops {
+			relays = append(relays, t.Pops[pop].ListAgents()...)
+		}
+		for _, shard := range region.Shards {
+			relays = append(relays, t.Shards[shard].Replicas...)
+		}
+	}
+	slices.Sort(relays)
+	return slices.Compact(relays)
+}
+
+// ListSiblingPools returns, in ascending order, the pools to whose members edge may give way. A member gives way only to its own pool,
+// whose balancer must keep a ready one.
+func (t *Topology) ListSiblingPools(edge NodeID) (pools []NodeID) {
+	if edge.IsMember() {
+		return []NodeID{edge.GetEntry()}
+	}
+	for _, id := range t.ListEdgeRegions(edge) {
+		pools = append(pools, t.Regions[id].Edges...)
+	}
+	slices.Sort(pools)
+	return slices.DeleteFunc(slices.Compact(pools), func(id NodeID) bool { return !t.IsPool(id) })
 }
 
 // ListPoolPops returns, in ascending order, the PoPs that the regions of any pool may use.

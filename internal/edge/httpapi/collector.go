@@ -49,7 +49,7 @@ func (s *Server) handleCMCD(writer http.ResponseWriter, request *http.Request) {
 		events[index] = polling.Record{State: state, Source: polling.FromPlayer, Measurement: c.convertRecord(&state, &records[index])}
 		events[index].Measurement.At = clock.Millis(records[index].TimestampMs)
 	}
-	if !s.enterCore(writer, request, func(now clock.Millis, edge Edge) { edge.HandleRecords(now, events) }) {
+	if !s.enterCore(writer, request, Edge.ShouldRedirect, func(now clock.Millis, edge Edge) { edge.HandleRecords(now, events) }) {
 		return
 	}
 	for index := range events {

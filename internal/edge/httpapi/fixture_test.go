@@ -77,6 +77,7 @@ type scriptedEdge struct {
 	tokenDelayCount                                int
 	reportAfterMs                                  uint16
 	refusesJoiners, shouldRedirect, mayLackRenewal bool
+	needsPeersTokens                               bool
 	clocks                                         player.Clocks
 }
 
@@ -138,6 +139,12 @@ func (e *scriptedEdge) AwaitsTokens(clock.Millis, topology.CohortID) bool {
 }
 
 func (e *scriptedEdge) ShouldRedirect(clock.Millis) bool { return e.shouldRedirect }
+
+func (e *scriptedEdge) ShouldRedirectJoin(clock.Millis) bool { return e.shouldRedirect }
+
+func (e *scriptedEdge) ShouldRedirectRefusedJoin(clock.Millis) bool { return e.needsPeersTokens }
+
+func (*scriptedEdge) ListPeersWithRoom(clock.Millis) []topology.NodeID { return nil }
 
 func (e *scriptedEdge) GetTopology() *topology.Topology { return e.topology }
 

@@ -106,7 +106,7 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 	limitCastManifest(c.topology, &state)
 	var pathways player.Pathways
 	var joinedAt clock.Millis
-	var awaitsTokens bool
+	var awaitsTokens, needsPeer bool
 	requested := state
 	join := func(now clock.Millis, edge Edge) {
 		joinedAt, state = now, requested
@@ -114,8 +114,9 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 		pathways, _ = edge.Join(now, &state)
 		state.ExpiresAt = now + cmp.Or(clock.Millis(decoded.LifetimeSeconds)*clock.Second, defaultLifetime)
 		awaitsTokens = state.Path == topology.NoPop && edge.AwaitsTokens(now, state.Cohort)
+		needsPeer = state.Path == topology.NoPop && edge.ShouldRedirectRefusedJoin(now)
 	}
-	if !s.enterCore(writer, request, join) {
+	if !s.enterCore(writer, request, Edge.ShouldRedirectJoin, join) {
 		return
 	}
 	for retryCount := 0; awaitsTokens && retryCount < maxJoinRetryCount; retryCount++ {
@@ -125,6 +126,9 @@ func (s *Server) handleCreateSession(writer http.ResponseWriter, request *http.R
 		case <-time.After(joinRetryDelay):
 			s.options.Do(join)
 		}
+	}
+	if needsPeer && s.redirectClient(writer, request) {
+		return
 	}
 	// The core may have had newer settings than c.
 	c = s.getCatalog()

@@ -34,7 +34,7 @@ func (s *Server) repeatReply(writer http.ResponseWriter, request *http.Request, 
 	if len(name) == 0 && int(p.State.Path) < len(c.topology.Pops) && p.State.Path != topology.NoPop {
 		name = []byte(c.topology.Pops[p.State.Path].Name)
 	}
-	if len(name) == 0 || p.State.Kind == player.Module || len(request.Header[MayDeclineHeader]) > 0 {
+	if len(name) == 0 || p.State.Kind == player.Module || mayDecline(request) {
 		deferRequest(writer)
 		return
 	}

@@ -10,6 +10,8 @@ import (
 	"kiwara.example/steer/internal/edge/httpapi/audience"
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/protocol/player"
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/role"
 	"kiwara.example/steer/internal/signing"
 )
 
@@ -93,11 +95,27 @@ func isProxyParameter(parameter string) bool {
 	return name != "" && !isKnown && !strings.ContainsFunc(parameter, needsEscaping)
 }
 
+// peerList is a result of Edge.ListPeersWithRoom.
+type peerList struct {
+	peers    []topology.NodeID
+	listedAt clock.Millis
+}
+
+// listPeersWithRoom returns the edges that a redirection prefers. It enters the core once per tick, however many players leave.
+func (s *Server) listPeersWithRoom(repliedAt clock.Millis) []topology.NodeID {
+	list := s.peersWithRoom.Load()
+	if list == nil || max(repliedAt-list.listedAt, list.listedAt-repliedAt) >= role.TickInterval {
+		s.options.Do(func(now clock.Millis, edge Edge) { list = &peerList{edge.ListPeersWithRoom(now), now} })
+		s.peersWithRoom.Store(list)
+	}
+	return list.peers
+}
+
 // appendReloadURI appends the URL to which the player sends its next request.
 func (s *Server) appendReloadURI(body []byte, c *catalog, target reloadTarget, p *polling.Poll) []byte {
 	var peerURL string
 	if p.UsePeer && !target.isProxied && !s.options.BehindBalancer {
-		peerURL = c.findPeerURL(p.State.Cohort, *s.peersWithRoom.Load())
+		peerURL = c.findPeerURL(p.State.Cohort, s.listPeersWithRoom(p.RepliedAt))
 	}
 	body = append(body, peerURL...)
 	if peerURL == "" {

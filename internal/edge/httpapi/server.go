@@ -58,6 +58,10 @@ type Edge interface {
 	AwaitsTokens(now clock.Millis, cohort topology.CohortID) bool
 	// ShouldRedirect reports whether another edge of the region would serve sessions better.
 	ShouldRedirect(now clock.Millis) bool
+	// ShouldRedirectJoin is that for a call of the session API, and ShouldRedirectRefusedJoin for one that got no path.
+	ShouldRedirectJoin(now clock.Millis) bool
+	ShouldRedirectRefusedJoin(now clock.Millis) bool
+	ListPeersWithRoom(now clock.Millis) []topology.NodeID
 	// GetClocks returns the clocks whose times the edge can interpret.
 	GetClocks() *player.Clocks
 }
@@ -95,10 +99,9 @@ type Server struct {
 	metrics         metrics
 	rejections      rejectionMonitor
 
-	catalog      atomic.Pointer[catalog]
-	catalogMutex sync.Mutex
-	// peersWithRoom is the last argument of SetPeersWithRoom.
-	peersWithRoom atomic.Pointer[[]topology.NodeID]
+	catalog       atomic.Pointer[catalog]
+	catalogMutex  sync.Mutex
+	peersWithRoom atomic.Pointer[peerList]
 	// loopHandlers is indexed by connection.Loop.Index.
 	loopHandlers []*loopHandler
 }
@@ -115,12 +118,8 @@ func New(options Options) *Server {
 		gates:   newGateHub(options),
 	}
 	s.catalog.Store(newCatalog(&s.options))
-	s.SetPeersWithRoom(nil)
 	return s
 }
-
-// SetPeersWithRoom sets the edges that a redirection prefers. It retains peers.
-func (s *Server) SetPeersWithRoom(peers []topology.NodeID) { s.peersWithRoom.Store(&peers) }
 
 // Mount adds the server's routes to mux.
 func (s *Server) Mount(mux *http.ServeMux) {
@@ -152,25 +151,29 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	}
 }
 
-// enterCore calls handle inside Options.Do. If the load balancer permits it and a peer is healthier, it instead
-// answers 503 and returns false. Behind a layer-4 balancer, it has the connection closed in that case.
-func (s *Server) enterCore(writer http.ResponseWriter, request *http.Request, handle func(now clock.Millis, edge Edge)) bool {
-	mayDecline := len(request.Header[MayDeclineHeader]) > 0
-	var needsPeer, declined bool
+// enterCore calls handle inside Options.Do. If the load balancer permits it and shouldRedirect holds, it instead
+// answers 503 and returns false.
+func (s *Server) enterCore(writer http.ResponseWriter, request *http.Request, shouldRedirect func(Edge, clock.Millis) bool, handle func(now clock.Millis, edge Edge)) bool {
+	var needsPeer bool
 	s.options.Do(func(now clock.Millis, edge Edge) {
-		needsPeer = edge.ShouldRedirect(now)
-		declined = mayDecline && needsPeer
-		if !declined {
+		if needsPeer = shouldRedirect(edge, now); !needsPeer || !mayDecline(request) {
 			handle(now, edge)
 		}
 	})
-	if needsPeer && s.options.BehindBalancer {
+	return !needsPeer || !s.redirectClient(writer, request)
+}
+
+func mayDecline(request *http.Request) bool { return len(request.Header[MayDeclineHeader]) > 0 }
+
+// redirectClient answers 503 if the load balancer permits that. Behind a layer-4 balancer, it has the connection closed.
+func (s *Server) redirectClient(writer http.ResponseWriter, request *http.Request) (isAnswered bool) {
+	if s.options.BehindBalancer {
 		writer.Header().Set("Connection", "close")
 	}
-	if declined {
+	if mayDecline(request) {
 		refuse(writer, http.StatusServiceUnavailable, "this edge is starting, draining, cut off or full; try another")
 	}
-	return !declined
+	return mayDecline(request)
 }
 
 // Shared header values. net/http does not modify them.

@@ -38,7 +38,7 @@ func (s *Server) handleSteer(writer http.ResponseWriter, request *http.Request) 
 		s.refusePoll(writer)
 	case target.hasNewerSettings:
 		s.repeatReply(writer, request, target, &polls[0])
-	case s.enterCore(writer, request, handlePoll):
+	case s.enterCore(writer, request, Edge.ShouldRedirect, handlePoll):
 		applyConnectionLimits(writer, connection.FindConn(writer, request), target, &polls[0], hasBetterPeer)
 		s.writeReply(writer, nil, target, &polls[0])
 	}

@@ -30,8 +30,17 @@ func (s *service) mountPlaylists() {
 		requestCount.Inc()
 		s.playlists.ServePlaylist(writer, request, scope)
 	}, pki.Pop))
-	h.Public.Handle("GET "+playlists.DecisionsPath, h.Secrets.RequireToken(playlists.NewDecisionsHandler(h.GetSettings, func(known []uint64) (updates []*message.GroupUpdate) {
+	serveDecisions := playlists.NewDecisionsHandler(h.GetSettings, func(known []uint64) (updates []*message.GroupUpdate) {
 		s.do(func(_ clock.Millis, core *edge.Edge) { updates = core.ListGroupUpdates(known) })
 		return updates
+	})
+	h.Public.Handle("GET "+playlists.DecisionsPath, h.Secrets.RequireToken(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		s.do(func(now clock.Millis, core *edge.Edge) {
+			// A layer-4 balancer would otherwise keep the standby at this edge.
+			if s.BehindBalancer && core.LacksGroupDecisions(now) {
+				writer.Header().Set("Connection", "close")
+			}
+		})
+		serveDecisions(writer, request)
 	}), pki.ReadOnly))
 }

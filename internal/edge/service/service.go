@@ -45,10 +45,11 @@ type service struct {
 	playlists *playlists.Server
 	// mailboxes holds the pushes for relays. It is protected by the node's lock.
 	mailboxes relay.Mailboxes
-	// processors is protected by that lock too.
-	processors  processorRegulator
-	databases   audience.Databases
-	signingKeys atomic.Pointer[signing.Keys]
+	// evictionTopology is the one that set the eviction timeout. It and processors are protected by that lock too.
+	evictionTopology *topology.Topology
+	processors       processorRegulator
+	databases        audience.Databases
+	signingKeys      atomic.Pointer[signing.Keys]
 	// reportIntervalMs is the interval at which the edge asks its players to report.
 	reportIntervalMs atomic.Int64
 	isFull           atomic.Bool
@@ -115,7 +116,7 @@ func (s *service) finishTick(now clock.Millis, n *node.Node) {
 		s.startServing()
 	}
 	s.deliverPushes(now, core)
-	s.reportCapacity(now, n, core)
+	s.reportCapacity(n, core)
 	s.regulateProcessors()
 	n.SetProblem(status.KindJoinsRejected, status.Critical, s.players.DescribeJoinRejections(now.Time()))
 	n.SetProblem(status.KindPlaylistsUnshared, status.Warning, s.playlists.DescribeProblem())

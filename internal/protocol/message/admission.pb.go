@@ -663,10 +663,10 @@ type EdgeHealth struct {
 	GroupsCompleteUntilMs map[uint32]int64 `protobuf:"bytes,72,rep,name=groups_complete_until_ms,json=groupsCompleteUntilMs,proto3" json:"groups_complete_until_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// granted_pops lists, in ascending order, the PoPs for which the sender reaches a pop-agent that holds headroom.
 	GrantedPops []uint32 `protobuf:"varint,73,rep,packed,name=granted_pops,json=grantedPops,proto3" json:"granted_pops,omitempty"`
-	// is_minority is set by a pool's relay if fewer than half of the members have more granted_pops than the receiver.
-	IsMinority bool `protobuf:"varint,74,opt,name=is_minority,json=isMinority,proto3" json:"is_minority,omitempty"`
 	// is_full means that the sender has no room for another's players: it is at its limit of connections, or fails its readiness check.
-	IsFull        bool `protobuf:"varint,75,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	IsFull bool `protobuf:"varint,75,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// members is set by a pool's relay, which sets none of the flags above. It omits the receiver.
+	Members       []*MemberHealth `protobuf:"bytes,76,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,18 +771,79 @@ func (x *EdgeHealth) GetGrantedPops() []uint32 {
 	return nil
 }
 
-func (x *EdgeHealth) GetIsMinority() bool {
-	if x != nil {
-		return x.IsMinority
-	}
-	return false
-}
-
 func (x *EdgeHealth) GetIsFull() bool {
 	if x != nil {
 		return x.IsFull
 	}
 	return false
+}
+
+func (x *EdgeHealth) GetMembers() []*MemberHealth {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// MemberHealth stands for member_count members of pool. health has only the flags and granted_pops, in which they are equal.
+type MemberHealth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	MemberCount   uint32                 `protobuf:"varint,2,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	Health        *EdgeHealth            `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberHealth) Reset() {
+	*x = MemberHealth{}
+	mi := &file_admission_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberHealth) ProtoMessage() {}
+
+func (x *MemberHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_admission_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberHealth.ProtoReflect.Descriptor instead.
+func (*MemberHealth) Descriptor() ([]byte, []int) {
+	return file_admission_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MemberHealth) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *MemberHealth) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *MemberHealth) GetHealth() *EdgeHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
 }
 
 var File_admission_proto protoreflect.FileDescriptor
@@ -854,7 +915,7 @@ const file_admission_proto_rawDesc = "" +
 	"live_edges\x18\x16 \x03(\v2\x12.steer.RegionEdgesR\tliveEdges\"=\n" +
 	"\vRegionEdges\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\rR\x06region\x12\x16\n" +
-	"\x06clocks\x18\x02 \x03(\rR\x06clocks\"\xc9\x04\n" +
+	"\x06clocks\x18\x02 \x03(\rR\x06clocks\"\xdd\x04\n" +
 	"\n" +
 	"EdgeHealth\x12\x1d\n" +
 	"\n" +
@@ -871,13 +932,16 @@ const file_admission_proto_rawDesc = "" +
 	"\x0fobserved_clocks\x18\x15 \x03(\rR\x0eobservedClocks\x12)\n" +
 	"\x10renewed_sessions\x18G \x03(\x06R\x0frenewedSessions\x12e\n" +
 	"\x18groups_complete_until_ms\x18H \x03(\v2,.steer.EdgeHealth.GroupsCompleteUntilMsEntryR\x15groupsCompleteUntilMs\x12!\n" +
-	"\fgranted_pops\x18I \x03(\rR\vgrantedPops\x12\x1f\n" +
-	"\vis_minority\x18J \x01(\bR\n" +
-	"isMinority\x12\x17\n" +
-	"\ais_full\x18K \x01(\bR\x06isFull\x1aH\n" +
+	"\fgranted_pops\x18I \x03(\rR\vgrantedPops\x12\x17\n" +
+	"\ais_full\x18K \x01(\bR\x06isFull\x12-\n" +
+	"\amembers\x18L \x03(\v2\x13.steer.MemberHealthR\amembers\x1aH\n" +
 	"\x1aGroupsCompleteUntilMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10GB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\vJ\x04\b\x1e\x10\x1fJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10GJ\x04\bJ\x10K\"p\n" +
+	"\fMemberHealth\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12!\n" +
+	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12)\n" +
+	"\x06health\x18\x03 \x01(\v2\x11.steer.EdgeHealthR\x06healthB0Z.kiwara.example/steer/internal/protocol/messageb\x06proto3"
 
 var (
 	file_admission_proto_rawDescOnce sync.Once
@@ -891,7 +955,7 @@ func file_admission_proto_rawDescGZIP() []byte {
 	return file_admission_proto_rawDescData
 }
 
-var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_admission_proto_goTypes = []any{
 	(*TokenRequest)(nil),   // 0: steer.TokenRequest
 	(*AgentProcess)(nil),   // 1: steer.AgentProcess
@@ -900,24 +964,27 @@ var file_admission_proto_goTypes = []any{
 	(*TokenGrants)(nil),    // 4: steer.TokenGrants
 	(*RegionEdges)(nil),    // 5: steer.RegionEdges
 	(*EdgeHealth)(nil),     // 6: steer.EdgeHealth
-	nil,                    // 7: steer.EdgeHealth.GroupsCompleteUntilMsEntry
-	(*PopObservation)(nil), // 8: steer.PopObservation
-	(*PopSignal)(nil),      // 9: steer.PopSignal
+	(*MemberHealth)(nil),   // 7: steer.MemberHealth
+	nil,                    // 8: steer.EdgeHealth.GroupsCompleteUntilMsEntry
+	(*PopObservation)(nil), // 9: steer.PopObservation
+	(*PopSignal)(nil),      // 10: steer.PopSignal
 }
 var file_admission_proto_depIdxs = []int32{
-	8, // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
-	0, // 1: steer.TokenRequests.requests:type_name -> steer.TokenRequest
-	1, // 2: steer.TokenRequests.reached_agents:type_name -> steer.AgentProcess
-	9, // 3: steer.TokenGrant.signal:type_name -> steer.PopSignal
-	3, // 4: steer.TokenGrants.grants:type_name -> steer.TokenGrant
-	1, // 5: steer.TokenGrants.newest_peers:type_name -> steer.AgentProcess
-	5, // 6: steer.TokenGrants.live_edges:type_name -> steer.RegionEdges
-	7, // 7: steer.EdgeHealth.groups_complete_until_ms:type_name -> steer.EdgeHealth.GroupsCompleteUntilMsEntry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9,  // 0: steer.TokenRequest.observation:type_name -> steer.PopObservation
+	0,  // 1: steer.TokenRequests.requests:type_name -> steer.TokenRequest
+	1,  // 2: steer.TokenRequests.reached_agents:type_name -> steer.AgentProcess
+	10, // 3: steer.TokenGrant.signal:type_name -> steer.PopSignal
+	3,  // 4: steer.TokenGrants.grants:type_name -> steer.TokenGrant
+	1,  // 5: steer.TokenGrants.newest_peers:type_name -> steer.AgentProcess
+	5,  // 6: steer.TokenGrants.live_edges:type_name -> steer.RegionEdges
+	8,  // 7: steer.EdgeHealth.groups_complete_until_ms:type_name -> steer.EdgeHealth.GroupsCompleteUntilMsEntry
+	7,  // 8: steer.EdgeHealth.members:type_name -> steer.MemberHealth
+	6,  // 9: steer.MemberHealth.health:type_name -> steer.EdgeHealth
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_admission_proto_init() }
@@ -932,7 +999,7 @@ func file_admission_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admission_proto_rawDesc), len(file_admission_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

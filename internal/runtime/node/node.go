@@ -170,7 +170,7 @@ func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 	case *message.NodeStatus:
 		n.recordStatus(from, payload)
 	case *message.EdgeHealth:
-		if from.IsMember() {
+		if n.role != config.RoleEdge {
 			n.relayHealth(from, envelope.Header, payload)
 		} else {
 			n.core.Receive(n.now, from, payload)

@@ -1,13 +1,9 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"kiwara.example/steer/internal/admin/status"
-	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
@@ -35,9 +31,9 @@ type poolState struct {
 	// adminAddress and isAwaitingOrders are used on a member.
 	adminAddress     string
 	isAwaitingOrders bool
-	// healths is used on a relay, and is keyed by the pool. Each list has the newest first.
+	// healths is used on a relay, and is keyed by the pool.
 	healths map[topology.NodeID][]memberHealth
-	// groupProgress is used on a relay. It has the furthest of the members' recent EdgeHealth.GroupsCompleteUntilMs.
+	// groupProgress is used on a relay. It has the furthest of the edges' recent EdgeHealth.GroupsCompleteUntilMs.
 	groupProgress map[uint32]shardProgress
 	// memberClocks is used on a controller, so that the members know each other's clocks without any pop-agent.
 	memberClocks player.ClockRelay
@@ -86,53 +82,47 @@ func (n *Node) checkOrders() {
 	}
 }
 
-func rankHealth(health *message.EdgeHealth) int {
-	rank := sliceutil.CountMatches([]bool{health.GetHasTokens(), health.GetHasBatches(), health.GetHasCredit()}, func(isSet bool) bool { return isSet })
-	if health.GetIsStarting() || health.GetIsDraining() {
-		return rank - 4
-	}
-	return rank
-}
-
-// compareHealths ranks members by the roles that they reach, and then by their PoPs.
-func compareHealths(a, b memberHealth) int {
-	return cmp.Or(rankHealth(a.health)-rankHealth(b.health), len(a.health.GrantedPops)-len(b.health.GrantedPops))
-}
-
-// recordHealth returns a copy of the health of the healthiest member in the pool of member. It is full only if all that are as
-// healthy are.
-func (n *Node) recordHealth(member topology.NodeID, health *message.EdgeHealth) *message.EdgeHealth {
-	own := memberHealth{member, health, n.now}
-	healths := slices.Insert(slices.DeleteFunc(n.healths[member.GetEntry()], func(known memberHealth) bool {
+func (n *Node) recordHealth(member topology.NodeID, health *message.EdgeHealth) {
+	n.healths[member.GetEntry()] = append(slices.DeleteFunc(n.healths[member.GetEntry()], func(known memberHealth) bool {
 		return known.member == member || n.now-known.receivedAt > healthLifetime
-	}), 0, own)
-	n.healths[member.GetEntry()] = healths
-	best := proto.CloneOf(slices.MaxFunc(healths, compareHealths).health)
-	best.IsFull = !slices.ContainsFunc(healths, func(known memberHealth) bool {
-		return !known.health.IsFull && compareHealths(known, memberHealth{health: best}) == 0
-	})
-	comparableCount := sliceutil.CountMatches(healths, func(known memberHealth) bool { return rankHealth(known.health) >= rankHealth(health) })
-	best.IsMinority = 2*sliceutil.CountMatches(healths, func(known memberHealth) bool { return compareHealths(known, own) > 0 }) < comparableCount
-	return best
+	}), memberHealth{member, health, n.now})
 }
 
-// relayHealth answers a member with the health of the healthiest one of its pool, and with a freeze order that it lacks.
-func (n *Node) relayHealth(member topology.NodeID, header *message.LinkHeader, health *message.EdgeHealth) {
-	reply := n.recordHealth(member, health)
-	// The receiver has no link to that member, so the message proves no clock.
-	reply.Clock, reply.ObservedClocks, reply.RenewedSessions = 0, nil, nil
-	reply.GroupsCompleteUntilMs = n.mergeGroupProgress(health.GroupsCompleteUntilMs)
-	if n.role == config.RoleController {
-		n.memberClocks.RecordProof(n.now, player.ClockID(health.Clock))
-		reply.ObservedClocks = n.memberClocks.ListClocks()
+// listMemberHealths returns the recent states of the members of pool other than receiver.
+func (n *Node) listMemberHealths(pool, receiver topology.NodeID) (states []*message.MemberHealth) {
+	for _, known := range n.healths[pool] {
+		if known.member == receiver || n.now-known.receivedAt > healthLifetime {
+			continue
+		}
+		if index := slices.IndexFunc(states, func(state *message.MemberHealth) bool { return state.Health.HasSameState(known.health) }); index >= 0 {
+			states[index].MemberCount++
+		} else {
+			states = append(states, &message.MemberHealth{Pool: string(pool), MemberCount: 1, Health: known.health.CopyState()})
+		}
 	}
-	n.Send(member, reply)
+	return states
+}
+
+// relayHealth answers an edge with the health of the members to which it may give way, and with a freeze order that it lacks.
+func (n *Node) relayHealth(edge topology.NodeID, header *message.LinkHeader, health *message.EdgeHealth) {
+	reply := &message.EdgeHealth{GroupsCompleteUntilMs: n.mergeGroupProgress(health.GroupsCompleteUntilMs)}
+	for _, pool := range n.settings.Topology.ListSiblingPools(edge) {
+		reply.Members = append(reply.Members, n.listMemberHealths(pool, edge)...)
+	}
+	if edge.IsMember() {
+		n.recordHealth(edge, health)
+		if n.role == config.RoleController {
+			n.memberClocks.RecordProof(n.now, player.ClockID(health.Clock))
+			reply.ObservedClocks = n.memberClocks.ListClocks()
+		}
+	}
+	n.Send(edge, reply)
 	if header.GetFreezeRank() < n.links.FreezeRank {
-		n.Send(member, n.freeze)
+		n.Send(edge, n.freeze)
 	}
 }
 
-// mergeGroupProgress returns the furthest progress of each shard of own, since each member may lack another shard's leader.
+// mergeGroupProgress returns the furthest progress of each shard of own, since each edge may lack another shard's leader.
 func (n *Node) mergeGroupProgress(own map[uint32]int64) map[uint32]int64 {
 	if n.groupProgress == nil {
 		n.groupProgress = map[uint32]shardProgress{}

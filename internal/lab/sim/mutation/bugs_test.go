@@ -180,7 +180,7 @@ var removedGuards = []removedGuard{
 		{"ledger/round.go", "s.audienceRate = a.sumRates()", "s.audienceRate = money.Rate(reported.FloorRate)"}}},
 		"TestPlayersThatReachNoEdge", "budget: "},
 	{mutation{name: "edge keeps its joiners", edits: []edit{
-		{"edge/reports.go", "directive.RedirectToPeer = e.peers.shouldRedirect(", "_ = e.peers.shouldRedirect("}}},
+		{"edge/reports.go", "directive.RedirectToPeer = e.shouldRedirectSession(", "_ = e.shouldRedirectSession("}}},
 		"TestHazard19", "of the viewers are stalled"},
 	{mutation{name: "slow edge believes a ceiling", edits: []edit{{"protocol/player/clocks.go", "if grant.Clock != c.Own {", "if false {"}}},
 		"TestClusterThatRestartsWithASlowClock", "freshness: "},
