@@ -65,8 +65,8 @@ type agentCluster struct {
 	backlogs   [2]telemetry.AgentBacklog
 	// keepsStandby makes the reporter clear UseStandby only once the primary has accepted a report that has it.
 	keepsStandby, usesStandby bool
-	// losesPrimaryAnswers makes each request to the primary time out after the primary has handled it.
-	losesPrimaryAnswers bool
+	// losesAnswers makes each request to the agent of that index time out after the agent has handled it.
+	losesAnswers [agentCount]bool
 	// limits are the adverts that the PoP has to honor, and arrivals is keyed by time.
 	limits   []advertSpan
 	arrivals map[clock.Millis]int64
@@ -192,17 +192,17 @@ func (c *agentCluster) sendReports() {
 }
 
 func (c *agentCluster) postReports(p *agentProcess) {
-	isAnswerLost := c.losesPrimaryAnswers && p.index == primaryIndex
-	isUnavailable := isAnswerLost
+	isUnavailable := c.losesAnswers[p.index]
+	var spans []advertSpan
 	for _, report := range c.queues[p.index] {
 		ack, err := p.HandlePopReport(c.now+p.skew, report)
 		isUnavailable = isUnavailable || errors.Is(err, telemetry.ErrAgentUnavailable)
-		span := advertSpan{ack.EffectiveAt, report.At + report.ValidFor, amount{count: report.Headroom}}
-		if ack.EffectiveAt != 0 && !isAnswerLost && !slices.Contains(c.limits, span) {
-			c.limits = append(c.limits, span)
+		if ack.EffectiveAt != 0 {
+			spans = append(spans, advertSpan{ack.EffectiveAt, report.At + report.ValidFor, amount{count: report.Headroom}})
 		}
 	}
 	if !isUnavailable {
+		c.limits = append(c.limits, spans...)
 		c.queues[p.index] = nil
 		c.backlogs[p.index].RecordAnswer()
 		c.usesStandby = c.usesStandby && p.index != primaryIndex

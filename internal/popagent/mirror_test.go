@@ -216,9 +216,9 @@ func TestResentOfferIsAcknowledgedAfterARelease(t *testing.T) {
 			c.demand = 5
 			c.current[witnessIndex].isDead, c.current[primaryIndex].isPaused = true, true
 			c.run(pause)
-			c.current[primaryIndex].isPaused, c.losesPrimaryAnswers = false, true
+			c.current[primaryIndex].isPaused, c.losesAnswers[primaryIndex] = false, true
 			c.run(lossDuration)
-			c.losesPrimaryAnswers = false
+			c.losesAnswers[primaryIndex] = false
 			c.run(40 * clock.Second)
 			c.requireHeadroomKept(t, fmt.Sprintf("pause of %d ms, answers lost for %d ms", pause, lossDuration))
 		}
