@@ -32,8 +32,6 @@ type adverts struct {
 	minEffectiveAt clock.Millis
 	// acknowledgements are those of the last acknowledgementMemory, oldest first.
 	acknowledgements []acknowledgement
-	// pending is parallel to the last spans, whose answers the PoP may lack.
-	pending []pendingOffer
 }
 
 // advertSpan limits the windows that start in [firstStart, lastStart].
@@ -63,15 +61,14 @@ func (a *adverts) record(now clock.Millis, report telemetry.PopReport) {
 
 // deleteEndedSpans keeps the newest span, which the next report may extend.
 func (a *adverts) deleteEndedSpans(now clock.Millis) {
-	end := len(a.spans) - max(len(a.pending), 1)
-	newest := slices.Clone(a.spans[end:])
-	a.spans = slices.DeleteFunc(a.spans[:end], func(s advertSpan) bool { return s.lastStart < now-2*admissionWindow })
-	a.spans = append(a.spans, newest...)
+	newest := a.spans[len(a.spans)-1]
+	a.spans = slices.DeleteFunc(a.spans[:len(a.spans)-1], func(s advertSpan) bool { return s.lastStart < now-2*admissionWindow })
+	a.spans = append(a.spans, newest)
 }
 
 // startTakeover counts the windows that start up to blockedUntil as full.
 func (a *adverts) startTakeover(now, blockedUntil clock.Millis) {
-	a.spans, a.pending, a.horizon = nil, nil, 0
+	a.spans = nil
 	a.takeoverStartedAt = now
 	a.blockedUntil = max(a.blockedUntil, blockedUntil)
 }

@@ -194,8 +194,7 @@ func (c *agentCluster) sendReports() {
 func (c *agentCluster) postReports(p *agentProcess) {
 	isUnavailable := c.losesAnswers[p.index]
 	var spans []advertSpan
-	for index, report := range c.queues[p.index] {
-		report.FollowsInRequest = index > 0
+	for _, report := range c.queues[p.index] {
 		ack, err := p.HandlePopReport(c.now+p.skew, report)
 		isUnavailable = isUnavailable || errors.Is(err, telemetry.ErrAgentUnavailable)
 		if ack.EffectiveAt != 0 {

@@ -33,9 +33,8 @@ func (a *adverts) recordOffer(now clock.Millis, report telemetry.PopReport) {
 	}
 	// The agent cannot distinguish a late report from an error of its own clock.
 	maxClockLead := max(now-report.At, clock.MaxSkew)
-	a.spans = append(a.spans, advertSpan{effectiveAt - clock.MaxSkew, expiresAt, limit})
-	a.pending = append(a.pending, pendingOffer{report.At, maxClockLead, a.isSoleGrantorFrom(effectiveAt) && effectiveAt < expiresAt})
-	a.effectiveAt, a.horizon = effectiveAt, min(a.horizon, expiresAt-clock.MaxSkew)
+	a.replaceLimit(effectiveAt, expiresAt, maxClockLead, limit)
+	a.horizon = expiresAt - clock.MaxSkew
 }
 
 // isSoleRecipient reports whether no other process can have completed a takeover since the last offer.
@@ -69,34 +68,24 @@ func (a *adverts) selectEffectiveTime(now clock.Millis, report telemetry.PopRepo
 	return max(min(report.At+delay, latest), a.effectiveAt, a.minEffectiveAt)
 }
 
-type pendingOffer struct {
-	reportAt, maxClockLead clock.Millis
-	isAcknowledged         bool
-}
-
-// confirmOffers takes the first advert of a request. The PoP has the answers to all earlier ones, unless it has given up on them.
-func (a *adverts) confirmOffers(now, firstReportAt clock.Millis) {
-	const maxReportAge = 15 * clock.Second
-	for ; len(a.pending) > 0 && a.pending[0].reportAt < firstReportAt; a.pending = a.pending[1:] {
-		offer := a.pending[0]
-		if !offer.isAcknowledged || now-offer.reportAt >= maxReportAge-clock.MaxSkew && now-firstReportAt >= maxReportAge/2 {
-			continue
-		}
-		index := len(a.spans) - len(a.pending)
-		later := slices.Clone(a.spans[index:])
-		effectiveAt := later[0].firstStart + clock.MaxSkew
-		a.spans = slices.DeleteFunc(a.spans[:index], func(s advertSpan) bool { return s.firstStart == later[0].firstStart })
-		for i := range a.spans {
-			a.spans[i].lastStart = min(a.spans[i].lastStart, effectiveAt+offer.maxClockLead)
-		}
-		if effectiveAt > a.getExpiry() {
-			a.spans = append(a.spans, advertSpan{a.horizon, effectiveAt + offer.maxClockLead, newLimit(0, 0)})
-		}
-		a.spans, a.horizon = append(a.spans, later...), never
-		for _, s := range later {
-			a.horizon = min(a.horizon, s.lastStart-clock.MaxSkew)
+// replaceLimit ends the newest span at effectiveAt, and applies limit from then until expiresAt. The windows that
+// start between the newest span's expiry and effectiveAt have no offer, and take nobody. Both times are on the PoP's
+// clock, which the agent's clock leads by at most maxClockLead.
+func (a *adverts) replaceLimit(effectiveAt, expiresAt, maxClockLead clock.Millis, limit amount) {
+	if len(a.spans) > 0 {
+		previous := &a.spans[len(a.spans)-1]
+		switch expiredAt := a.getExpiry(); {
+		case effectiveAt > expiredAt:
+			a.spans = append(a.spans, advertSpan{expiredAt - clock.MaxSkew, effectiveAt + maxClockLead, newLimit(0, 0)})
+		case effectiveAt == a.effectiveAt:
+			// The previous offer never takes effect.
+			a.spans = a.spans[:len(a.spans)-1]
+		default:
+			previous.lastStart = effectiveAt + maxClockLead
 		}
 	}
+	a.spans = append(a.spans, advertSpan{effectiveAt - clock.MaxSkew, expiresAt, limit})
+	a.effectiveAt = effectiveAt
 }
 
 // isSoleGrantorFrom reports whether no other process's token can land in the windows that start from instant. Before
@@ -130,23 +119,4 @@ func (a *adverts) acknowledge(report telemetry.PopReport) telemetry.AdvertAck {
 	})
 	a.acknowledgements = append(a.acknowledgements, acknowledgement{report.At, a.effectiveAt})
 	return telemetry.AdvertAck{EffectiveAt: a.effectiveAt}
-}
-// replaceLimit ends the newest span at effectiveAt, and applies limit from then until expiresAt. The windows that
-// start between the newest span's expiry and effectiveAt have no offer, and take nobody. Both times are on the PoP's
-// clock, which the agent's clock leads by at most maxClockLead.
-func (a *adverts) replaceLimit(effectiveAt, expiresAt, maxClockLead clock.Millis, limit amount) {
-	if len(a.spans) > 0 {
-		previous := &a.spans[len(a.spans)-1]
-		switch expiredAt := a.getExpiry(); {
-		case effectiveAt > expiredAt:
-			a.spans = append(a.spans, advertSpan{expiredAt - clock.MaxSkew, effectiveAt + maxClockLead, newLimit(0, 0)})
-		case effectiveAt == a.effectiveAt:
-			// The previous offer never takes effect.
-			a.spans = a.spans[:len(a.spans)-1]
-		default:
-			previous.lastStart = effectiveAt + maxClockLead
-		}
-	}
-	a.spans = append(a.spans, advertSpan{effectiveAt - clock.MaxSkew, expiresAt, limit})
-	a.effectiveAt = effectiveAt
 }

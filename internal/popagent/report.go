@@ -32,9 +32,6 @@ func (a *Agent) HandlePopReport(now clock.Millis, report telemetry.PopReport) (t
 	if a.hasLapsed(now, report.Pop) || a.shouldLeaveToHeir(now, report) {
 		return telemetry.AdvertAck{}, errInherited
 	}
-	if !report.FollowsInRequest {
-		p.tokens.adverts.confirmOffers(now, report.At)
-	}
 	isNew, isAddressed := report.At > p.lastReport.At, a.isAddressed(report.Pop, report.UseStandby)
 	if isNew {
 		report.Headroom = min(report.Headroom, maxHeadroom)

@@ -51,8 +51,6 @@ type PopReport struct {
 	// UseStandby gives Headroom to the PoP's standby agent. It is the same in every copy and retry of a report, so no
 	// two agents grant from one report.
 	UseStandby bool
-	// FollowsInRequest means that the same request has an earlier advert of the PoP.
-	FollowsInRequest bool
 }
 
 // AdvertAck is a pop-agent's answer to a report. The zero value acknowledges nothing: the report had no lifetime, had
