@@ -67,8 +67,9 @@ type agentCluster struct {
 	keepsStandby, usesStandby bool
 	// losesAnswers makes each request to the agent of that index time out after the agent has handled it.
 	losesAnswers [agentCount]bool
-	// limits are the adverts that the PoP has to honor, and arrivals is keyed by time.
-	limits   []advertSpan
+	// limits are the adverts that the PoP knows to be in force, and lostLimits the offers whose acknowledgement it did not get.
+	limits, lostLimits []advertSpan
+	// arrivals is keyed by time.
 	arrivals map[clock.Millis]int64
 }
 
@@ -201,12 +202,14 @@ func (c *agentCluster) postReports(p *agentProcess) {
 			spans = append(spans, advertSpan{ack.EffectiveAt, report.At + report.ValidFor, amount{count: report.Headroom}})
 		}
 	}
-	if !isUnavailable {
-		c.limits = append(c.limits, spans...)
-		c.queues[p.index] = nil
-		c.backlogs[p.index].RecordAnswer()
-		c.usesStandby = c.usesStandby && p.index != primaryIndex
+	if isUnavailable {
+		c.lostLimits = append(c.lostLimits, slices.DeleteFunc(spans, func(span advertSpan) bool { return slices.Contains(c.lostLimits, span) })...)
+		return
 	}
+	c.limits = append(c.limits, spans...)
+	c.queues[p.index] = nil
+	c.backlogs[p.index].RecordAnswer()
+	c.usesStandby = c.usesStandby && p.index != primaryIndex
 }
 
 func (c *agentCluster) runEdges() {
@@ -243,12 +246,22 @@ func (c *agentCluster) acceptGrants(index int, grants *message.TokenGrants) {
 	}
 }
 
-// findLimit returns the headroom of the window at start.
+// findLimit returns the headroom of the window at start. An offer whose acknowledgement was lost binds like any other, unless the PoP
+// knows that a later one has replaced it.
 func (c *agentCluster) findLimit(start clock.Millis) int64 {
 	var inForce advertSpan
-	for _, span := range c.limits {
+	consider := func(span advertSpan) {
 		if span.firstStart <= start && (span.firstStart > inForce.firstStart || span.firstStart == inForce.firstStart && span.lastStart >= inForce.lastStart) {
 			inForce = span
+		}
+	}
+	for _, span := range c.limits {
+		consider(span)
+	}
+	known := inForce
+	for _, span := range c.lostLimits {
+		if span.lastStart > known.lastStart {
+			consider(span)
 		}
 	}
 	if start >= inForce.lastStart {

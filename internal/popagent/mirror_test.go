@@ -88,6 +88,19 @@ func (c *agentCluster) injectRandomFault() {
 const faultSeedCount = 40
 
 func TestGreedyEdgesStayWithinEveryWindowUnderFaultsOfTheAgents(t *testing.T) {
+	requireHeadroomKeptUnderFaults(t, (*agentCluster).injectRandomFault)
+}
+
+func TestGreedyEdgesStayWithinEveryWindowUnderFaultsAndLostAnswers(t *testing.T) {
+	requireHeadroomKeptUnderFaults(t, func(c *agentCluster) {
+		c.injectRandomFault()
+		if c.random.IntN(3) == 0 {
+			c.losesAnswers = [agentCount]bool{primaryIndex: c.random.IntN(2) == 0, standbyIndex: c.random.IntN(3) == 0}
+		}
+	})
+}
+
+func requireHeadroomKeptUnderFaults(t *testing.T, injectFault func(*agentCluster)) {
 	for _, kind := range advertKinds {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
@@ -96,7 +109,7 @@ func TestGreedyEdgesStayWithinEveryWindowUnderFaultsOfTheAgents(t *testing.T) {
 				c := newAgentCluster(kind, seed)
 				c.run(25 * clock.Second)
 				for range 40 {
-					c.injectRandomFault()
+					injectFault(c)
 					c.demand = []int64{0, 0, 20, 1000}[c.random.IntN(4)]
 					if kind != declaredAdverts && c.random.IntN(4) == 0 {
 						c.headroom = c.random.Int64N(2000)
@@ -220,6 +233,7 @@ func TestResentOfferIsAcknowledgedAfterARelease(t *testing.T) {
 			c.run(lossDuration)
 			c.losesAnswers[primaryIndex] = false
 			c.run(40 * clock.Second)
+			c.lostLimits = nil
 			c.requireHeadroomKept(t, fmt.Sprintf("pause of %d ms, answers lost for %d ms", pause, lossDuration))
 		}
 	}

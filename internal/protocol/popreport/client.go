@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -18,15 +20,14 @@ import (
 const (
 	popRequestTimeout = time.Second
 	popRetryInterval  = 100 * time.Millisecond
-	// maxPopReportAge is the age at which an undelivered report is dropped: every admission window that it covers
-	// has ended, and later reports repeat the meter.
-	maxPopReportAge = 15_000
 )
 
 // Client delivers the reports of any number of PoPs to one pop-agent, in order, and retries after a failure.
 type Client struct {
 	// OnAck, which may be set before Run, receives each acknowledgement on the goroutine of Run.
 	OnAck func(telemetry.PopReport, telemetry.AdvertAck)
+	// OnLostAnswer likewise receives each report of a failed request that may have reached the agent.
+	OnLostAnswer func(telemetry.PopReport)
 
 	client *http.Client
 	url    string
@@ -112,7 +113,7 @@ func (r *Client) collectReports(ctx context.Context, pending []NamedReport) []Na
 			pending = append(pending, reports...)
 		}
 	}
-	oldest := pending[len(pending)-1].Report.At - maxPopReportAge
+	oldest := pending[len(pending)-1].Report.At - telemetry.MaxReportAge
 	return slices.DeleteFunc(pending, func(named NamedReport) bool { return named.Report.At < oldest })
 }
 
@@ -133,6 +134,11 @@ func (r *Client) sendReports(ctx context.Context, reports []NamedReport) error {
 	}
 	var decoded popResponse
 	if err := httpclient.PostForJSON(r.client, request, "application/json", &decoded); err != nil {
+		if cause, isNetworkError := errors.AsType[*net.OpError](err); r.OnLostAnswer != nil && (!isNetworkError || cause.Op != "dial") {
+			for _, named := range reports {
+				r.OnLostAnswer(named.Report)
+			}
+		}
 		return err
 	}
 	if len(decoded.Rejected) > 0 {

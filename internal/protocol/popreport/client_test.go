@@ -20,7 +20,7 @@ func TestPopReporterRetriesInOrderAndDropsExpiredReports(t *testing.T) {
 	})
 	var requestCount atomic.Int32
 	var reporter *Client
-	reports := []telemetry.PopReport{{At: 1}, {At: 2 * maxPopReportAge}, {At: 2*maxPopReportAge + 1, CumulativeBytes: 7, MeteredAt: 3}}
+	reports := []telemetry.PopReport{{At: 1}, {At: 2 * telemetry.MaxReportAge}, {At: 2*telemetry.MaxReportAge + 1, CumulativeBytes: 7, MeteredAt: 3}}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if count := int(requestCount.Add(1)); count < len(reports) {
 			reporter.Enqueue(NamedReport{"a", reports[count]})

@@ -16,6 +16,8 @@ import (
 type Fanout struct {
 	// OnAck, which may be set before Run, receives each acknowledgement. Calls for different agents are concurrent.
 	OnAck func(telemetry.PopReport, telemetry.AdvertAck)
+	// OnLostAnswer likewise receives each report that the agent which it names may have acknowledged in a failed request.
+	OnLostAnswer func(telemetry.PopReport)
 
 	topology  *topology.Topology
 	reporters map[topology.NodeID]*Client
@@ -48,8 +50,13 @@ func (f *Fanout) Enqueue(reports ...telemetry.PopReport) {
 // Run delivers the queued reports until ctx is done.
 func (f *Fanout) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, reporter := range f.reporters {
+	for agent, reporter := range f.reporters {
 		reporter.OnAck = f.OnAck
+		reporter.OnLostAnswer = func(report telemetry.PopReport) {
+			if isStandby := f.topology.Pops[report.Pop].StandbyAgent == agent; f.OnLostAnswer != nil && report.UseStandby == isStandby {
+				f.OnLostAnswer(report)
+			}
+		}
 		running.Go(func() { reporter.Run(ctx) })
 	}
 	running.Wait()

@@ -3,9 +3,12 @@ package popreport
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -72,4 +75,28 @@ func TestBothAgentsGetTheSameDesignationForEachReport(t *testing.T) {
 	}
 	enqueue(reportCount)
 	requireReport(primary, "agent-1", reportCount, false)
+}
+
+func TestAnswerCountsAsLostOnlyIfTheNamedAgentWasReached(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) }))
+	defer server.Close()
+	refusing := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+	}}}
+	deployment := roletest.NewDeployment()
+	agents := deployment.Nodes[len(deployment.Nodes)-2:]
+	agents[1].StandbyPops = []string{"alpha-1"}
+	agents[0].PublicAddress, agents[1].PublicAddress = server.Listener.Addr().String(), server.Listener.Addr().String()
+	for client, expected := range map[*http.Client][]clock.Millis{server.Client(): {1}, refusing: nil} {
+		fanout := NewFanout(client, topology.New(deployment), slog.New(slog.DiscardHandler))
+		var actual []clock.Millis
+		fanout.OnLostAnswer = func(report telemetry.PopReport) { actual = append(actual, report.At) }
+		ended, cancel := context.WithCancel(t.Context())
+		cancel()
+		fanout.Run(ended)
+		reports := []NamedReport{{"alpha-1", telemetry.PopReport{At: 1}}, {"alpha-1", telemetry.PopReport{At: 2, UseStandby: true}}}
+		if err := fanout.reporters["agent-1"].sendReports(t.Context(), reports); err == nil || !slices.Equal(actual, expected) {
+			t.Errorf("error %v and lost answers to the reports of %v ms, expected an error and %v", err, actual, expected)
+		}
+	}
 }

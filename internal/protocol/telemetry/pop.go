@@ -15,6 +15,9 @@ const (
 	MinValidFor = 3 * clock.Second
 	// MaxValidFor is the highest. A pop-agent's takeover lasts up to two lifetimes.
 	MaxValidFor = clock.Minute
+	// MaxReportAge is the age at which a PoP drops an undelivered report: every admission window that a periodic one covers
+	// has ended, and later reports repeat the meter.
+	MaxReportAge = 15 * clock.Second
 )
 
 // ErrAgentUnavailable means that a pop-agent cannot pass headroom on to the edges. A client treats it as no answer: it
@@ -38,8 +41,9 @@ type PopReport struct {
 	// HeadroomKbps also limits the summed nominal bitrate of a window's arrivals. It is 0 if the report has no such
 	// limit; a PoP with no bitrate to spare has a Headroom of 0.
 	HeadroomKbps int64
-	// ValidFor makes the advert an offer, which stands until At + ValidFor or until a later one takes effect. If it is 0,
-	// the advert covers the windows that start from At + 4 s until the next report's At + 4 s, delivered or not.
+	// ValidFor makes the advert an offer, which stands until At + ValidFor or until a later one takes effect, even if its answer is
+	// lost. If it is 0, the advert covers the windows that start from At + 4 s until the next report's At + 4 s,
+	// delivered or not.
 	ValidFor clock.Millis
 	// CumulativeBytes is the billing meter at MeteredAt. A restarted counter has a new MeterEpoch.
 	CumulativeBytes int64

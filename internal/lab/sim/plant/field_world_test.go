@@ -103,6 +103,29 @@ func TestHistoryHasTheOffersInForce(t *testing.T) {
 	requireEqual(t, "adverts", actual, "1 at 1000; 3 at 2000; 0 at 8000; 21 at 17000; 0 at 26000; ")
 }
 
+func TestOfferWhoseAnswerWasLostStandsUntilALaterOneTakesEffect(t *testing.T) {
+	f := newFieldViewer(t, "integrations: [managed]", "")
+	buildOffer := func(at clock.Millis, headroom int64) telemetry.PopReport {
+		return telemetry.PopReport{At: origin + at, ValidFor: 10_000, Headroom: headroom}
+	}
+	f.Acknowledge(buildOffer(4000, 5), telemetry.AdvertAck{EffectiveAt: origin + 4000})
+	for range 2 {
+		f.pops[0].RecordLostAnswer(buildOffer(5000, 100))
+		f.pops[0].RecordLostAnswer(buildOffer(6000, 1))
+		f.pops[0].RecordLostAnswer(buildOffer(7000, 200))
+	}
+	// The answer to a retry replaces the doubt.
+	f.Acknowledge(buildOffer(7000, 200), telemetry.AdvertAck{EffectiveAt: origin + 10_000})
+	f.Acknowledge(buildOffer(8000, 2), telemetry.AdvertAck{EffectiveAt: origin + 11_000})
+	f.pops[0].RecordLostAnswer(buildOffer(9000, 3))
+	f.Finish()
+	actual := ""
+	for _, advert := range f.listRecords(history.TypeAdvert) {
+		actual += fmt.Sprintf("%d at %d; ", advert.Headroom, advert.TimeMs+int64(advertNotice))
+	}
+	requireEqual(t, "adverts", actual, "5 at 4000; 100 at 5000; 100 at 6000; 100 at 9000; 200 at 10000; 3 at 11000; 3 at 18000; 0 at 19000; ")
+}
+
 func TestHistoryHasAnOfferWhoseAnswerWasOvertaken(t *testing.T) {
 	f := newFieldViewer(t, "integrations: [managed]", "")
 	for _, at := range []clock.Millis{8000, 14_000, 0, 16_000} {

@@ -76,7 +76,7 @@ func RunPops(ctx context.Context, options Options) error {
 		return errors.Join(err, p.history.Close())
 	}
 	p.reporter = popreport.NewFanout(client, p.world.Topology, options.Logger)
-	p.reporter.OnAck = p.acknowledge
+	p.reporter.OnAck, p.reporter.OnLostAnswer = p.acknowledge, p.recordLostAnswer
 	background.Go(func() { p.reporter.Run(ctx) })
 	drained := make(chan struct{})
 	go p.acceptPlayers(ctx, drained)
@@ -143,6 +143,12 @@ func (p *popProcess) acknowledge(answered telemetry.PopReport, ack telemetry.Adv
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.pops[answered.Pop].Acknowledge(answered, ack)
+}
+
+func (p *popProcess) recordLostAnswer(unanswered telemetry.PopReport) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pops[unanswered.Pop].RecordLostAnswer(unanswered)
 }
 
 func (p *popProcess) closeSecond(second int) {
