@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
@@ -78,6 +79,8 @@ type popView struct {
 	observation *message.PopObservation
 	signal      *message.PopSignal
 	signalAt    clock.Millis
+	// admission is impaired while the PoP's gate holds many arrivals, as it does if the pop-agent is slow.
+	admission link
 	// failureSeenAt is when the edge's own window last showed a failure.
 	failureSeenAt clock.Millis
 	// failingSince is when isFailing became true, and probedAt when the edge last sent a probe.
@@ -211,6 +214,13 @@ func (v *popView) isUnknown() bool { return v.signal.GetState() == message.PopSt
 // isDelivering reports whether nearly all of the newest requests receive bytes.
 func (v *popView) isDelivering() bool {
 	return v.observation.GetProgressCount() >= telemetry.MinSampleCount*(v.observation.GetFailingCount()+0.5)
+}
+
+// mayHoldAtGate reports whether s may get no byte because the PoP's gate awaits its admission. That is no failure of a PoP that serves
+// its other sessions.
+func (v *popView) mayHoldAtGate(now clock.Millis, s *Session) bool {
+	return s.segmentAt == 0 && v.Gate == config.GateSelfRun && s.movedAt.GetAge(now) <= player.IdleTimeout &&
+		v.observation.GetProgressCount() > v.observation.GetFailingCount()
 }
 
 // countViewers returns the PoP's sessions on all edges or, without a signal, on this one.

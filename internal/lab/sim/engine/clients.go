@@ -29,6 +29,8 @@ type Hooks struct {
 	OnPopReport []func(*telemetry.PopReport) bool
 	// OnPopRequest returns a delay for the next request of the PoPs to agent.
 	OnPopRequest []func(agent *cluster.Process) clock.Millis
+	// OnAdmissionBatch returns false to lose a gate's checks on their way to one pop-agent.
+	OnAdmissionBatch []func(*plant.AdmissionBatch) bool
 	// OnRecord sees each record of the history: an edge's when it is written, and the audit log's in Finish.
 	OnRecord []func(history.Record)
 }

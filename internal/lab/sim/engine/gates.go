@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"kiwara.example/steer/internal/lab/sim/plant"
 	"kiwara.example/steer/internal/popagent"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -32,7 +34,9 @@ func (s *Simulation) sendAdmissionChecks() (callsByBatch [][]*admissionCall) {
 		for _, agent := range s.Cluster.GetTopology().Pops[batch.Pop].ListAgents() {
 			call := &admissionCall{batch: batch}
 			calls = append(calls, call)
-			s.Cluster.FindProcess(agent).Submit(call)
+			if !slices.ContainsFunc(s.OnAdmissionBatch, func(hook func(*plant.AdmissionBatch) bool) bool { return !hook(batch) }) {
+				s.Cluster.FindProcess(agent).Submit(call)
+			}
 		}
 		callsByBatch = append(callsByBatch, calls)
 	}

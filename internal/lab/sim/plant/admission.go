@@ -72,9 +72,10 @@ func (p *partition) sendAdmissionChecks() {
 			continue
 		}
 		c.admissionStep = g.admissionTimers.schedule(p.step+admissionRetrySteps, index)
-		if !p.reachesGate(index) {
+		if c.isCheckInFlight || !p.reachesGate(index) {
 			continue
 		}
+		c.isCheckInFlight = true
 		pop := p.region.Paths[p.viewers[index].path].Pop
 		position := slices.IndexFunc(g.outgoing, func(batch *AdmissionBatch) bool { return batch.Pop == pop })
 		if position < 0 {
@@ -99,6 +100,9 @@ func (p *partition) resolveAdmissionChecks() {
 			return false
 		}
 		for offset := range batch.senders {
+			if from := &batch.senders[offset]; !p.hasLeft(from) {
+				p.clients[from.viewer].isCheckInFlight = false
+			}
 			if check := &batch.Checks[offset]; isAnswered && check.IsAdmitted {
 				p.admitViewer(&batch.senders[offset], check)
 			}
@@ -136,7 +140,7 @@ func (p *partition) checkAdmission(index int32) {
 	if v.isPathNew {
 		isKnown := c.recentAdmissions.contains(v.path, p.step)
 		c.needsAdmission = p.region.Paths[v.path].gate == config.GateSelfRun && !isKnown
-		c.isUnannounced = c.isUnannounced && !isKnown
+		c.isUnannounced, c.isCheckInFlight = c.isUnannounced && !isKnown, false
 	}
 	switch {
 	case c.needsAdmission:

@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// admissionTimeout ends the checks of a batch before the gates repeat them.
-	admissionTimeout = 400 * time.Millisecond
+	// admissionTimeout is that of steer gate for one request. Canceling a request closes its connection, so a shorter one would cost a slow
+	// pop-agent a handshake for each check.
+	admissionTimeout = 1500 * time.Millisecond
 	// checksInFlight is the number of concurrent requests for one batch.
 	checksInFlight = 4
 )
@@ -50,7 +51,7 @@ func (c *gateClient) close() { c.client.CloseIdleConnections() }
 
 // sendBatches checks batches in the background. The result is closed once each has added its outcome to outcomes.
 func (c *gateClient) sendBatches(ctx context.Context, batches []*plant.AdmissionBatch, outcomes *outcomeQueue) <-chan struct{} {
-	return runRequests(ctx, admissionTimeout, batches, func(ctx context.Context, batch *plant.AdmissionBatch) {
+	return runRequests(ctx, gate.AdmissionLifetime, batches, func(ctx context.Context, batch *plant.AdmissionBatch) {
 		// Only the granting agent admits. Like a real gate, this one asks a failing agent last.
 		var working, failing []topology.NodeID
 		for _, agent := range c.topology.Pops[batch.Pop].ListAgents() {
@@ -73,7 +74,7 @@ func (c *gateClient) askAgent(ctx context.Context, agent topology.NodeID, batch 
 	var isAnswered, hasFailed atomic.Bool
 	parallel.Run(checksInFlight, len(batch.Checks), func(index int) {
 		switch check := &batch.Checks[index]; {
-		case check.IsAdmitted:
+		case check.IsAdmitted || ctx.Err() != nil:
 		case c.sendCheck(ctx, agent, batch.Pop, check) == nil:
 			isAnswered.Store(true)
 		default:
@@ -89,6 +90,8 @@ func (c *gateClient) askAgent(ctx context.Context, agent topology.NodeID, batch 
 }
 
 func (c *gateClient) sendCheck(ctx context.Context, agent topology.NodeID, pop topology.PopID, check *plant.AdmissionCheck) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), admissionTimeout)
+	defer cancel()
 	now := clock.FromTime(time.Now())
 	state := playback.NewState(check.Session, 0, now+clock.Minute)
 	state.Ceiling.Kbps = check.Kbps
