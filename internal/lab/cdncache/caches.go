@@ -2,7 +2,6 @@ package cdncache
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,32 +38,18 @@ type Statistics struct {
 	// Replies holds the round trips of the playlists that arrived after the warm-up, which had ByteCount bytes.
 	Replies   client.Histogram `json:"replies_by_ms"`
 	ByteCount int64            `json:"byte_count"`
-	// FailureCount is the number of playlists after the warm-up for which a CDN would have asked the standby.
-	FailureCount       int    `json:"failure_count"`
-	WarmupFailureCount int    `json:"warmup_failure_count"`
-	FirstFailure       string `json:"first_failure,omitempty"`
-	// InvalidCount is the number of playlists with a wrong or changed URL, or with too few segments.
-	InvalidCount int    `json:"invalid_count"`
-	FirstInvalid string `json:"first_invalid,omitempty"`
+	// Failures has the playlists after the warm-up for which a CDN would have asked the standby. An invalid one has a wrong or changed URL,
+	// or too few segments.
+	client.Failures
+	WarmupFailureCount int `json:"warmup_failure_count"`
 }
 
 // Merge adds the statistics of other caches.
 func (s *Statistics) Merge(other Statistics) {
 	s.Replies.Merge(other.Replies)
 	s.ByteCount += other.ByteCount
-	s.FailureCount += other.FailureCount
+	s.Failures.Merge(other.Failures)
 	s.WarmupFailureCount += other.WarmupFailureCount
-	s.FirstFailure = cmp.Or(s.FirstFailure, other.FirstFailure)
-	s.InvalidCount += other.InvalidCount
-	s.FirstInvalid = cmp.Or(s.FirstInvalid, other.FirstInvalid)
-}
-
-// Err returns an error if a playlist was invalid.
-func (s *Statistics) Err() error {
-	if s.InvalidCount == 0 {
-		return nil
-	}
-	return fmt.Errorf("%d shared playlists were invalid; the first: %s", s.InvalidCount, s.FirstInvalid)
 }
 
 // Print writes nothing for a run without requests.
@@ -162,14 +147,14 @@ func (c *Caches) reloadPlaylist(key plant.PlaylistRequest, record *playlistRecor
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if violation != nil {
-		c.statistics.Merge(Statistics{InvalidCount: 1, FirstInvalid: fmt.Sprintf("%s: %v", path, violation)})
+		c.statistics.RecordInvalidReply(fmt.Errorf("shared playlist %s: %w", path, violation))
 	}
 	switch isWarmup := requestedAt.Before(c.warmupEnd); {
 	case c.ctx.Err() != nil:
 	case failure != nil && isWarmup:
 		c.statistics.WarmupFailureCount++
 	case failure != nil:
-		c.statistics.Merge(Statistics{FailureCount: 1, FirstFailure: failure.Error()})
+		c.statistics.RecordFailure(failure)
 	case !isWarmup:
 		c.statistics.Replies.Record(latency)
 		c.statistics.ByteCount += int64(body.Len())

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
+	"sync"
 	"time"
 
 	"kiwara.example/steer/internal/config/topology"
@@ -39,18 +41,25 @@ func (c *Client) formatTokenQuery(state *playback.State) string {
 func (c *Client) openSharedConnections(target *edgeTarget) {
 	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
 	defer cancel()
-	var bodies []io.ReadCloser
-	for _, sender := range slices.Repeat([]*http.Client{c.backend, c.gates, c.logShipper}, earlyConnectionCount) {
-		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, target.baseURL, nil)
-		// The unread body of the 404 keeps its connection from the next request.
-		if response, err := sender.Do(request); err == nil { //nolint:bodyclose // The next loop closes it.
-			bodies = append(bodies, response.Body)
-		}
+	senders := slices.Repeat([]*http.Client{c.backend, c.gates, c.logShipper}, earlyConnectionCount)
+	var connecting, requests sync.WaitGroup
+	connecting.Add(len(senders))
+	for _, sender := range senders {
+		requests.Go(func() {
+			// No request is sent before each has a connection, so no two share one.
+			awaitOthers := sync.OnceFunc(func() {
+				connecting.Done()
+				connecting.Wait()
+			})
+			defer awaitOthers()
+			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { awaitOthers() }}
+			request, _ := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodHead, target.baseURL, nil)
+			if response, err := sender.Do(request); err == nil {
+				_ = response.Body.Close()
+			}
+		})
 	}
-	for _, body := range bodies {
-		_, _ = io.Copy(io.Discard, body)
-		_ = body.Close()
-	}
+	requests.Wait()
 }
 
 // callEdge makes a POST request if body is not nil, and otherwise a GET request.

@@ -1,7 +1,6 @@
 package direct
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,12 +13,7 @@ import (
 type Statistics struct {
 	// PeakCount is the sum of each generator's largest number of open connections of players.
 	PeakCount int `json:"peak_count"`
-	// FailureCount is the number of connections and requests that failed.
-	FailureCount int    `json:"failure_count"`
-	FirstFailure string `json:"first_failure,omitempty"`
-	// InvalidCount is the number of replies that broke the protocol.
-	InvalidCount int    `json:"invalid_count"`
-	FirstInvalid string `json:"first_invalid,omitempty"`
+	client.Failures
 	// Replies holds the round trips of reports and polls.
 	Replies client.Histogram `json:"replies_by_ms"`
 	// Pushes holds upper bounds of the time from an edge's decision to its player.
@@ -36,24 +30,13 @@ type Statistics struct {
 // Merge adds the statistics of another generator.
 func (s *Statistics) Merge(other Statistics) {
 	s.PeakCount += other.PeakCount
-	s.FailureCount += other.FailureCount
-	s.FirstFailure = cmp.Or(s.FirstFailure, other.FirstFailure)
-	s.InvalidCount += other.InvalidCount
-	s.FirstInvalid = cmp.Or(s.FirstInvalid, other.FirstInvalid)
+	s.Failures.Merge(other.Failures)
 	s.Replies.Merge(other.Replies)
 	s.Pushes.Merge(other.Pushes)
 	s.SharedRequests.Merge(other.SharedRequests)
 	s.Outages.Merge(other.Outages)
 	s.LogLineCount += other.LogLineCount
 	s.LostLogLineCount += other.LostLogLineCount
-}
-
-// Err returns an error if a reply was invalid.
-func (s *Statistics) Err() error {
-	if s.InvalidCount == 0 {
-		return nil
-	}
-	return fmt.Errorf("%d replies were invalid; the first: %s", s.InvalidCount, s.FirstInvalid)
 }
 
 // Print writes nothing for a run without connections.
@@ -104,7 +87,7 @@ func (c *Client) countConnections(change int) {
 // recordInvalidReply ignores any other error, and nil. c.mutex is held.
 func (c *Client) recordInvalidReply(err error) {
 	if errors.Is(err, client.ErrInvalidReply) {
-		c.progress.Merge(Statistics{InvalidCount: 1, FirstInvalid: err.Error()})
+		c.progress.RecordInvalidReply(err)
 	}
 }
 
@@ -116,5 +99,5 @@ func (c *Client) failMessage(address plant.ReturnAddress, err error) {
 
 func (c *Client) countFailure(err error) {
 	c.recordInvalidReply(err)
-	c.progress.Merge(Statistics{FailureCount: 1, FirstFailure: err.Error()})
+	c.progress.RecordFailure(err)
 }
