@@ -50,6 +50,10 @@ Let X be an agent with edges, and Y an agent with edges that succeeds them: unde
 X receives the same in runs 1 and 3. Every other node receives the same in runs 2 and 3, whether it is Y, a ledger or any added witness, and so does the operator. The nodes are deterministic, so between W and A both grant the share, and the other shares are granted as before.
 A protocol that grants only a fraction f of each share fails too: the argument repeats for k isolated copies, which grant k times f. A disk does not tell the runs apart, since Y may start on an empty disk or on a copy of X's.
 
+**The ordinary case is enough.** Let X be all edges, pop-agents and aggregators, and let only the ledgers and controllers die in run 1. The liveness table then requires A of at least a minute, and W of about 30 s.
+`TestIsolatedNodesAndTheirSuccessorsEachUseMostOfADeclaredHeadroom` makes runs 1 and 2 on the production roles. In the window from 45 s after the fault, they admit 33 and 40 viewers of a headroom of 40, so run 3 has 73.
+Any fix must make that test fail. Witnesses outside the ledger could only raise the number of nodes that must be isolated together, at the cost in the table's second row. That was not built.
+
 So a lease or a witness only chooses A and W with A <= W. Today A is unbounded and W is 17 s.
 
 | Option | Cost |

@@ -15,11 +15,32 @@ The agents' tests had never lost an answer.
 
 **Cost.** None. The run was not repeated.
 
-**What remains.** If an agent dies or is cut off after an answer was lost, nobody repeats that answer: a cut-off one answers 503. It and its heir then admit within an offer that the PoP made, and never saw acknowledged.
+**The rest: answers that nobody repeats.** If an agent dies or is cut off after an answer was lost, it and its heir admit within an offer that the PoP made, and never saw acknowledged. A model-run test showed that on real processes:
+100 viewers under an offer of 100, while the last acknowledged one was 5. The PoP's record then showed a violation in 491 of 10,252 seeds.
 
-A model-run test confirmed the fix on real processes, and found that rest: the heir admitted 100 viewers under an offer of 100, while the last acknowledged one was 5. With lost answers among the random faults, 491 of 10,252 seeds still have such a window,
-against 2,286 before, and 150 of them have no death. One seed with duplicate witnesses newly fails. None exceeded a repeated lower offer. By its reading, the PoP's record is no more lenient.
+**The record was wrong.** It counted an offer only from an acknowledgement that had arrived. In `api/openapi.yaml` an offer "stands this long or until a later one takes effect", and the acknowledgement says when the *earlier* ones end.
+`steer pop-reporter` does not read it, and the checker of `test/promises` has always let an unacknowledged offer stand. No agent can keep both the protocol and that record:
 
-**Tests.** `TestResentOfferIsAcknowledgedAfterARelease`, `TestHistoryHasAnOfferWhoseAnswerWasOvertaken`.
+1. A PoP offers 100 after 0, gets the answer, and then loses its link. The protocol says that the raise applies at once, and that lost offers change nothing, so the agent uses this offer.
+2. The link fails just before the answer. The agent receives the same as in run 1, and so uses the offer too. The record has no headroom there.
+
+**Tried: use an offer only once its answer is known to have arrived** (dc55c430). A reporter retries in order, so a request that lacks an earlier report shows that. It gives up run 1.
+
+| 1,000 seeds of random faults | Agent as it is | dc55c430 |
+|---|---|---|
+| Seeds that violate the old record, with lost answers | 265 | 0 |
+| Arrivals with lost answers; without | 2.53; 3.41 million | 2.20; 3.30 million |
+| Time with tokens, if offers are lost and up to 5 s late | Over 0.999 | 0.998 |
+
+It was undone. Each offer ends one report early, so three tests of an offer's lifetime fail, and it refuses viewers for whom the PoP has offered room. Nor is it complete: a reporter that restarts, or whose retry
+reaches another process of that name, omits a report whose answer it never got. Closing that needs a new field from every reporter.
+
+**Fix of the record.** If a request fails after it may have reached the agent that its offer names, that offer stands from its own time, until it expires or a later one takes effect. It replaces no other.
+If a retry is acknowledged, only that answer counts. A refused connection counts as nothing, so without a failed request the record is as before.
+
+The agents' tests see the lost answers too, and judge more strictly: each binds at its own effective time, a cut included. None of 6,000 seeds with lost answers exceeds that.
+
+**Tests.** `TestResentOfferIsAcknowledgedAfterARelease`, `TestHistoryHasAnOfferWhoseAnswerWasOvertaken`, `TestGreedyEdgesStayWithinEveryWindowUnderFaultsAndLostAnswers`,
+`TestOfferWhoseAnswerWasLostStandsUntilALaterOneTakesEffect`, `TestAnswerCountsAsLostOnlyIfTheNamedAgentWasReached`.
 
 The same run exceeded the headroom of another PoP by one viewer. Its build lacked [that fix of the generator](generator-resumes-with-its-token.md).

@@ -1,13 +1,33 @@
-# Viewers moved twice as often beside a starved pop-agent
-
-**Open,** with no small case yet.
+# Viewers moved three times as often beside a starved pop-agent
 
 **Found by** a model-run test of 4 million viewers at c1c12665.
 
-**Symptom.** From 60 to 120 s, with no fault, viewers moved 24.7 times an hour, against 8.1 in simulation and 6.8 in the previous run. The status called healthy PoPs with gates failing, for 5 to 17% of their requests.
-The whole run had 21 moves an hour against 10, of which 2.3% were reversed, and 95% of the simulation's bitrate.
+**Symptom.** From 60 to 120 s, with no fault, viewers moved 24.7 times an hour, against 8.1 in simulation. The status called healthy PoPs with gates failing, for 5 to 17% of their requests.
+Seven pop-agents, one of them of the largest region, shared four cores, of which 4% were idle.
 
-**Probable cause.** Seven pop-agents, one of them of the largest region, shared four cores, of which 4% were idle. A gate's admission check that times out makes the arrival's request fail. The controller takes that for a failing PoP and moves
-its viewers, and each move is another check. We have not shown this loop. The run also had 4f5103bf, which changed how the generator's gates decide an arrival, and the previous run did not.
+**Cause.** We first guessed that the edges evacuated PoPs that they took for failing. A simulation that loses admission checks has the same symptoms, and no such move. The loop is each viewer's own:
 
-**Next.** Throttle one pop-agent on one machine, with and without that commit.
+1. The plan moves a viewer to a PoP with a gate, which holds its first request until the pop-agent answers.
+2. After 950 ms without a byte the module fails over, to another gate or to a PoP without one. Its report counts as a failing request, hence the status.
+3. The plan has not changed, so it moves that viewer or another one again.
+
+The load generator made it worse. Its gates canceled a batch of checks after 400 ms, which closes their connections, and asked again each 500 ms beside a pending check. `steer gate` waits 1.5 s, with one request.
+We did not measure what those handshakes cost the agent.
+
+**Fix.** At a self-run gate, the silence of a session that has not had its first segment is evidence of slow admission, and not of a failure, as long as the PoP serves others. The edge sums that evidence as it does an impaired link's.
+While admission is slow it makes no planned move to the PoP, and other arrivals prefer another one. The generator's gate times out and retries as the real one does.
+
+80,000 simulated viewers in one region, 2 minutes, one seed:
+
+| Checks lost | Moves an hour: before, after | Stalls, ppm: before, after | `pop_failing` |
+|---|---|---|---|
+| None | 10.1, 10.1 | 82, 82 | Never |
+| 90% | 19.5, 7.8 | 327, 198 | Never |
+| All | 33.5, 10.9 | 656, 291 | Before: most of the time. After: never. |
+
+The pause of planned moves alone gave 5.1 moves and 652 ppm with all checks lost. The stalls are the joiners', and fall only with the preference.
+
+**Cost.** With all checks lost, 1.2% of the bytes were on premium paths, against none without the fault. The status has no finding for a gate that only holds arrivals; the gate logs a pop-agent that times out.
+If a PoP has no other viewers at an edge, held arrivals still count as failing requests there, since nothing tells them from a dead PoP.
+
+**Tests.** `TestViewersMoveNoMoreWhileAdmissionChecksTimeOut`, `TestSilentArrivalsShowAFailureUnlessAGateMayHoldThemWhileOthersPlay`.
