@@ -35,7 +35,7 @@ func TestPlaylistMatchesRenditionsWithDifferentNumbersByDate(t *testing.T) {
 
 func TestHoldBackIsAtLeastThreeTargetDurations(t *testing.T) {
 	for seconds, expected := range map[float64]string{6: "HOLD-BACK=9\n", 10: "HOLD-BACK=10\n"} {
-		if body := hls.AddHoldBack("#EXTM3U\r\n#EXT-X-TARGETDURATION:3\r\n", seconds); !strings.Contains(body, expected) {
+		if body := hls.AddHoldBack("#EXTM3U\r\n#EXT-X-TARGETDURATION:3\r\n", seconds, 0); !strings.Contains(body, expected) {
 			t.Errorf("the playlist for %v is %q, expected %q", time.Duration(seconds)*time.Second, body, expected)
 		}
 	}
@@ -256,15 +256,24 @@ func TestBlockingReloadUsesTheNumberingOfEachRendition(t *testing.T) {
 	})
 }
 
+func TestHoldBackFollowsTheNominalSegmentDurationUnlessThatIsFarOff(t *testing.T) {
+	for duration, expected := range map[string]string{"1.6": "14", "2.5": "14", "1.2": "9", "3": "24"} {
+		playlist := "#EXTM3U\n#EXT-X-TARGETDURATION:3\n" + strings.Repeat("#EXTINF:"+duration+",\n1.m4s\n", 10)
+		if body := hls.AddHoldBack(playlist, 32, 2); !strings.Contains(body, "HOLD-BACK="+expected+"\n") {
+			t.Errorf("the playlist of 10 segments of %s s starts with %.60q, expected HOLD-BACK=%s", duration, body, expected)
+		}
+	}
+}
+
 func TestHoldBackStaysInsideTheLiveWindow(t *testing.T) {
 	for segmentCount, expected := range map[int]string{2: "6", 5: "6", 10: "16", 18: "32", 1800: "32"} {
 		for _, duration := range []string{"2", "1.984", "2.005"} {
 			playlist := "#EXTM3U\r\n#EXT-X-TARGETDURATION:2\r\n" + strings.Repeat("#EXTINF:"+duration+",\r\n1.m4s\r\n", segmentCount)
-			if body := hls.AddHoldBack(playlist, 32); !strings.Contains(body, "HOLD-BACK="+expected+"\n") {
+			if body := hls.AddHoldBack(playlist, 32, 0); !strings.Contains(body, "HOLD-BACK="+expected+"\n") {
 				t.Errorf("the playlist of %d segments of %s s starts with %.60q, expected HOLD-BACK=%s", segmentCount, duration, body, expected)
 			}
-			if body := hls.AddHoldBack(playlist+"#EXT-X-ENDLIST\r\n", 32); !strings.Contains(body, "HOLD-BACK=32\n") {
-				t.Errorf("the ended playlist of %d segments starts with %.60q, expected HOLD-BACK=32", segmentCount, body)
+			if body := hls.AddHoldBack(playlist+"#EXT-X-ENDLIST\r\n", 32, 0); !strings.Contains(body, "HOLD-BACK="+expected+"\n") {
+				t.Errorf("the ended playlist of %d segments starts with %.60q, expected HOLD-BACK=%s", segmentCount, body, expected)
 			}
 		}
 	}

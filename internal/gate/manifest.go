@@ -40,7 +40,7 @@ func (e *exchange) serveManifest(ctx context.Context) Response {
 	if status == statusOK && e.route.ladder != nil {
 		status, body = e.rewritePlaylist(ctx, body)
 	}
-	body = hls.AddHoldBack(body, e.route.stream.HoldBackSeconds)
+	body = hls.AddHoldBack(body, e.route.stream.HoldBackSeconds, e.route.stream.SegmentSeconds)
 	if e.gate.IsSelfRun && e.route.kind == kindManifest && e.mayBeModule() {
 		body = addSelfRunMarker(body)
 	}

@@ -47,6 +47,8 @@ type Stream struct {
 	ManifestKbps int64 `json:"manifest_kbps"`
 	// HoldBackSeconds is the HOLD-BACK that the gate adds to media playlists without EXT-X-SERVER-CONTROL, or 0.
 	HoldBackSeconds float64 `json:"hold_back_seconds,omitempty"`
+	// SegmentSeconds is the channel's segment_duration if HoldBackSeconds is set, or 0.
+	SegmentSeconds float64 `json:"segment_seconds,omitempty"`
 	// Ladders has, for each video codec, the renditions that can replace each other, lowest first.
 	Ladders [][]Track `json:"ladders"`
 	// Others are audio, text and trick-play tracks, which no ceiling limits.

@@ -47,11 +47,11 @@ func (c *fileContent) openDocument(stream *gate.Stream, path string) *document {
 	return c.documents.Get(stream, maxDocumentCount, func() *document {
 		text := c.text
 		if strings.Contains(text, hls.TargetDurationTag) {
-			text = stream.NormalizePlaylist(path, text)
+			text = hls.AddHoldBack(stream.NormalizePlaylist(path, text), stream.HoldBackSeconds, stream.SegmentSeconds)
 		}
 		return &document{
 			isHLS: hls.IsPlaylist(text), isLowLatency: strings.Contains(text, "#EXT-X-PART-INF:"), texts: hls.NewTextCache(len(text)),
-			getUnlimitedText: sync.OnceValue(func() []byte { return []byte(hls.AddHoldBack(disableBlockingReload(text), stream.HoldBackSeconds)) }),
+			getUnlimitedText: sync.OnceValue(func() []byte { return []byte(disableBlockingReload(text)) }),
 			getMediaPlaylist: sync.OnceValues(func() (*hls.MediaPlaylist, error) { return parseMediaPlaylist(path, text) }),
 			getMPD:           sync.OnceValues(func() (*manifest.SharedMPD, error) { return manifest.ParseSharedMPD(text) }),
 		}

@@ -1,7 +1,6 @@
 package playlists
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -456,23 +455,38 @@ func TestNewServerListsTheSameURIsAfterAnOutageOfOneRendition(t *testing.T) {
 	})
 }
 
+// checkHoldBack reloads for 30 s with a latency of 12 s and segments of 1.6 to 2.4 s.
+func (f *liveFixture) checkHoldBack(beforeReload func()) error {
+	streamMap, _ := f.files.Load("/streams.json")
+	f.files.Store("/streams.json", strings.Replace(streamMap.(string), `"hold_back_seconds":6`, `"hold_back_seconds":12`, 1))
+	f.getDuration = func(_ string, sequence int) time.Duration {
+		return time.Duration(1600+800*(sequence/6%2)) * time.Millisecond
+	}
+	values := map[string]bool{}
+	for range 30 {
+		beforeReload()
+		values[regexp.MustCompile(`HOLD-BACK=.*`).FindString(f.expectPlayback(time.Second))] = true
+	}
+	if len(values) > 1 || values[""] {
+		return fmt.Errorf("HOLD-BACK changes between reloads: %v", values)
+	}
+	return nil
+}
+
 func TestHoldBackIsConstant(t *testing.T) {
+	for windowLength := 4; windowLength <= 10; windowLength++ {
+		runLiveFixture(t, func(t *testing.T, f *liveFixture) {
+			f.windowLength = windowLength
+			f.limitFromNow(0)
+			require.NoError(t, f.checkHoldBack(f.restartServer))
+		})
+	}
+}
+
+func TestHoldBackIsConstantWhileTheWindowGrows(t *testing.T) {
 	runLiveFixture(t, func(t *testing.T, f *liveFixture) {
-		streamMap, _ := f.files.Load("/streams.json")
-		f.files.Store("/streams.json", strings.Replace(streamMap.(string), `"hold_back_seconds":6`, `"hold_back_seconds":12`, 1))
-		f.windowLength = 6
-		f.getDuration = func(_ string, sequence int) time.Duration {
-			return time.Duration(1600+800*(sequence/6%2)) * time.Millisecond
-		}
-		values := map[string]bool{}
-		for range 30 {
-			values[regexp.MustCompile(`HOLD-BACK=.*`).FindString(f.expectPlayback(time.Second))] = true
-		}
-		var violation error
-		if len(values) > 1 {
-			violation = errors.New("HOLD-BACK changes between reloads")
-		}
-		require.ExpectedFailure(t, "hold-back-changes", "HOLD-BACK changes", violation)
+		f.windowLength = 4
+		require.ExpectedFailure(t, "hold-back-in-a-growing-window", "HOLD-BACK changes", f.checkHoldBack(func() { f.windowLength = min(f.windowLength+1, 10) }))
 	})
 }
 

@@ -233,7 +233,6 @@ func (r *rendering) formatPlaylist(playlist *hls.MediaPlaylist, rungs []hls.Rung
 	if sequence, sourcePath, found := spliced.FindLastSegment(); found {
 		r.checkRendition(sourcePath, int(rungs[sequence-playlist.FirstSequence]))
 	}
-	spliced.AddHoldBack(r.playlist.HoldBackSeconds)
 	buffer := takeBuffer()
 	*buffer = *bytes.NewBuffer(spliced.AppendText(buffer.AvailableBuffer(), texts))
 	body := newHLSBody(buffer.Bytes())

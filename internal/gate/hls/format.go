@@ -3,10 +3,8 @@ package hls
 import (
 	"bytes"
 	"fmt"
-	"iter"
 	"math"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -65,21 +63,6 @@ func (s *Spliced) advanceWindow(other *MediaPlaylist) {
 		p.Segments, s.sourceRungs = p.Segments[removedCount:], s.sourceRungs[removedCount:]
 		p.FirstSequence = other.FirstSequence
 		p.discontinuitySequence = other.discontinuitySequence
-	}
-}
-
-// visitTags yields the tags of the segments in their own playlists, and then the footer.
-func (s *Spliced) visitTags() iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for index := range s.playlist.Segments {
-			segment, _, _ := s.getSource(index)
-			for line := range segment.VisitTags() {
-				if !yield(line) {
-					return
-				}
-			}
-		}
-		slices.Values(s.playlist.footer)(yield)
 	}
 }
 

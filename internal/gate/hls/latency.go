@@ -1,8 +1,8 @@
 package hls
 
 import (
+	"cmp"
 	"fmt"
-	"iter"
 	"math"
 	"strings"
 )
@@ -16,23 +16,19 @@ const (
 
 // AddHoldBack asks the player of a media playlist for a latency of seconds, unless that is 0 or the playlist has its own.
 // RFC 8216bis requires at least three target durations. Shaka Player stalls for good if the latency leaves the live window.
-func AddHoldBack(body string, seconds float64) string {
-	return addHoldBack(body, strings.Lines(body), seconds > 0 && strings.Contains(body, "#EXT-X-ENDLIST"), seconds)
-}
-
-// AddHoldBack is the function of that name for the text of s.
-func (s *Spliced) AddHoldBack(seconds float64) {
-	s.playlist.Header = []string{addHoldBack(strings.Join(s.playlist.Header, "\n"), s.visitTags(), s.playlist.HasEnded(), seconds)}
-}
-
-// addHoldBack edits body, which has at least the header of a playlist. lines has at least the EXTINF lines of that.
-func addHoldBack(body string, lines iter.Seq[string], hasEnded bool, seconds float64) string {
+// segmentSeconds is the nominal duration of a segment, or 0 for the target duration.
+func AddHoldBack(body string, seconds, segmentSeconds float64) string {
 	if seconds <= 0 || strings.Contains(body, serverControlTag) {
 		return body
 	}
 	targetSeconds := FindTargetSeconds(body)
 	marginSeconds := windowMarginTargetCount * targetSeconds
-	if windowSeconds := sumLineDurations(lines, seconds+marginSeconds); windowSeconds > 0 && !hasEnded {
+	if windowSeconds := SumDurations(body, seconds+2*marginSeconds); windowSeconds > 0 {
+		// The value must not change between reloads, so the margin absorbs segments of varying duration.
+		nominalSeconds := float64(strings.Count(body, "#EXTINF:")) * cmp.Or(segmentSeconds, targetSeconds)
+		if math.Abs(nominalSeconds-windowSeconds) < marginSeconds {
+			windowSeconds = nominalSeconds
+		}
 		// The rounding gives video and audio the same value.
 		seconds = min(seconds, math.Round(windowSeconds)-marginSeconds)
 	}

@@ -106,12 +106,8 @@ func FindTargetSeconds(text string) float64 {
 }
 
 // SumDurations returns the seconds of the segments in the media playlist text. It reads no further once the sum exceeds limitSeconds by 1.
-func SumDurations(text string, limitSeconds float64) float64 {
-	return sumLineDurations(strings.Lines(text), limitSeconds)
-}
-
-func sumLineDurations(lines iter.Seq[string], limitSeconds float64) (seconds float64) {
-	for line := range lines {
+func SumDurations(text string, limitSeconds float64) (seconds float64) {
+	for line := range strings.Lines(text) {
 		if attributes, found := strings.CutPrefix(line, "#EXTINF:"); found {
 			value, _, _ := strings.Cut(attributes, ",")
 			duration, _ := strconv.ParseFloat(strings.TrimSpace(value), 64)

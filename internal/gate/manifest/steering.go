@@ -190,6 +190,9 @@ func (s *Stream) buildUncheckedEntry(steering Steering, channel *topology.Channe
 		entry.Resolver = s.resolver
 		entry.HoldBackSeconds = s.SelectLatency(steering).Seconds()
 	}
+	if entry.HoldBackSeconds != 0 {
+		entry.SegmentSeconds = channel.Player.SegmentDuration.Seconds()
+	}
 	for _, ladder := range s.Ladders {
 		entry.Ladders = append(entry.Ladders, s.assignCeilings(ladder, channel))
 	}
