@@ -230,32 +230,53 @@ func TestNewServerListsTheSameURIsAfterTheDatesStepBack(t *testing.T) {
 		}
 		f.limitFromNow(0)
 		f.expectPlayback(10 * time.Second)
-		f.restartServer()
-		f.expectPlayback(time.Second)
+		for range 10 {
+			f.restartServer()
+			f.expectPlayback(time.Second)
+		}
 	})
 }
 
-func TestNewServerListsTheSameURIsAfterAClockThatWasAhead(t *testing.T) {
-	runLiveFixture(t, func(t *testing.T, f *liveFixture) {
-		f.windowLength = 60
-		f.startedAt = f.startedAt.Add(-2 * time.Minute)
-		f.formatDate = func(sequence int, date time.Time, _ bool) string {
-			if sequence < 90 {
-				date = date.Add(30 * time.Second)
-			}
-			return date.Format(time.RFC3339Nano)
+// playAfterCorrection corrects a clock that was clockError ahead, and then limits the stream.
+func (f *liveFixture) playAfterCorrection(clockError time.Duration) {
+	f.windowLength = 60
+	f.startedAt = f.startedAt.Add(-2 * time.Minute)
+	f.formatDate = func(sequence int, date time.Time, _ bool) string {
+		if sequence < 90 {
+			date = date.Add(clockError)
 		}
-		time.Sleep(4 * time.Second)
-		f.expectPlayback(8 * time.Second)
-		f.limitFromNow(0)
-		f.expectPlayback(32 * time.Second)
+		return date.Format(time.RFC3339Nano)
+	}
+	time.Sleep(4 * time.Second)
+	f.expectPlayback(clockError / 4)
+	f.limitFromNow(0)
+	f.expectPlayback(time.Second)
+}
+
+func TestNewServerListsTheSameURIsAfterAClockThatWasAhead(t *testing.T) {
+	for _, clockError := range []time.Duration{8 * time.Second, 30 * time.Second, 90 * time.Second} {
+		runLiveFixture(t, func(_ *testing.T, f *liveFixture) {
+			f.playAfterCorrection(clockError)
+			for range 80 {
+				f.restartServer()
+				f.expectPlayback(time.Second)
+			}
+		})
+	}
+}
+
+func TestNewServerListsTheSameURIsAfterACorrectedStreamHasStopped(t *testing.T) {
+	runLiveFixture(t, func(t *testing.T, f *liveFixture) {
+		f.playAfterCorrection(30 * time.Second)
+		for _, path := range []string{lowPath, highPath} {
+			recorder := httptest.NewRecorder()
+			f.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path, nil))
+			f.files.Store(path, recorder.Body.String())
+		}
+		time.Sleep(40 * time.Second)
 		f.restartServer()
 		f.reloadPlaylist()
-		var violation error
-		if f.changeCount > 0 {
-			violation = fmt.Errorf("%d listed URIs changed", f.changeCount)
-		}
-		require.ExpectedFailure(t, "corrected-clock-at-a-new-server", `listed URIs changed`, violation)
+		require.ExpectedFailure(t, "corrected-clock-of-a-stopped-stream", "listed URIs changed", f.checkChanges())
 	})
 }
 

@@ -41,11 +41,33 @@ type segmentWindow struct {
 
 type segmentRecord struct {
 	uri string
-	// datedEnd is the end of the segment by its date. If that was in the future, as after the correction of a clock, end is no later than the next segment's.
+	// datedEnd is the end of the segment by its date. If that was in the future at its publication, as before the correction of a clock, end
+	// is no later than the next segment's.
 	datedEnd, end time.Time
 	// sizeRead is nil before the request for byteCount, and is closed after it. byteCount is not positive if the packager states no length.
 	sizeRead  chan struct{}
 	byteCount int64
+}
+
+// findDatesAhead reports for each of ends, which are those of playlist, whether it was over maxDateLead ahead at its segment's publication. That
+// was no later than presentEnd less the media that follows, so the result is the same whenever a server first reads the segment. It is
+// nil unless the dates step back.
+func findDatesAhead(playlist *hls.MediaPlaylist, ends []time.Time, presentEnd time.Time) (wasAhead []bool) {
+	if slices.IsSortedFunc(ends, time.Time.Compare) {
+		return nil
+	}
+	wasAhead = make([]bool, len(ends))
+	latestEnd := presentEnd.Add(maxDateLead.Duration())
+	for index := len(ends) - 1; index > 0; index-- {
+		elapsed := playlist.Segments[index].GetDuration()
+		// Durations that are rounded up would add up to any error in a long window.
+		if datedElapsed := ends[index].Sub(ends[index-1]); datedElapsed > elapsed/2 {
+			elapsed = min(elapsed, datedElapsed)
+		}
+		latestEnd = latestEnd.Add(-elapsed)
+		wasAhead[index-1] = ends[index-1].After(latestEnd)
+	}
+	return wasAhead
 }
 
 // openWindow returns the window of playlist, which has dates and does not change. A segment that is published now ends at presentEnd.
@@ -62,6 +84,7 @@ func (x *segmentIndex) openWindow(playlist *hls.MediaPlaylist, presentEnd time.T
 		x.newSizes.maxWorkerCount = maxNewSizeRequestCount
 	}
 	ends := playlist.ListEndTimes()
+	wasAhead := findDatesAhead(playlist, ends, presentEnd)
 	records := make([]*segmentRecord, len(ends))
 	x.window = &segmentWindow{index: x, playlist: playlist, records: records, ends: make([]clock.Millis, len(ends))}
 	for index, end := range slices.Backward(ends) {
@@ -71,7 +94,7 @@ func (x *segmentIndex) openWindow(playlist *hls.MediaPlaylist, presentEnd time.T
 		record := x.bySequence[sequence]
 		if record == nil || record.uri != uri || record.datedEnd.Sub(end).Abs() > maxDateError {
 			record = &segmentRecord{uri: strings.Clone(uri), datedEnd: end, end: end}
-			if end.After(presentEnd) && index+1 < len(records) && records[index+1].end.Before(end) {
+			if wasAhead != nil && wasAhead[index] && records[index+1].end.Before(end) {
 				record.end = records[index+1].end
 			}
 			x.bySequence[sequence] = record

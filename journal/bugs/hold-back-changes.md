@@ -12,7 +12,7 @@ An edge computes the value once for each version of the packager's playlist. The
 **Cost.** The value can be nearer to the window's start than two target durations, but stays inside.
 
 **Open,** as `hold-back-in-a-growing-window`: the value follows the number of segments in a short window, which changes at a stream's start, and if the packager trims segments of varying duration by time.
-A stream's first three segments do not show whether its window will grow. So a value that is constant and inside every window is three target durations for all streams, which halves the default buffer.
+A stream's first three segments do not show whether its window will grow. So a value that is constant and inside every window is three target durations for all streams, which is 6 s in place of the default 10 s.
 A `--latency` of three target durations gives that.
 
 **Tests.** `TestHoldBackIsConstant`, `TestHoldBackFollowsTheNominalSegmentDurationUnlessThatIsFarOff`. `TestHoldBackStaysInsideTheLiveWindow` expected another value after the end, and now expects the same.

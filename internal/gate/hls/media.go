@@ -3,9 +3,11 @@ package hls
 import (
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 const (
@@ -212,6 +214,11 @@ func (s *Segment) VisitTags() iter.Seq[string] {
 			}
 		}
 	}
+}
+
+// GetDuration returns that of the segment's EXTINF.
+func (s *Segment) GetDuration() time.Duration {
+	return time.Duration(SumDurations(s.text, math.Inf(1)) * float64(time.Second))
 }
 
 // GetMap returns the EXT-X-MAP line that applies to s, or "".
