@@ -1,6 +1,7 @@
 package playlists
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,8 +15,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/gate/hls"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
@@ -141,7 +144,7 @@ func TestStandbyKeepsTheCDNFromASlowPackager(t *testing.T) {
 		f.delay.Store(int64(600 * time.Millisecond))
 		handler := f.newStandby(filepath.Join(t.TempDir(), "decisions")).BuildHandler()
 		// The first request leaves time only for the stream map, and the second none for the segments' sizes.
-		for _, expected := range []int{RetryStatus, http.StatusOK} {
+		for _, expected := range []int{RetryStatus, RetryStatus, http.StatusOK} {
 			if status, body := f.requestFrom(handler, "g0-0-0-0", highPath); status != expected {
 				t.Errorf("the status is %d, expected %d: %s", status, expected, body)
 			}
@@ -437,14 +440,41 @@ func TestSegmentThatFollowsItsPlaylistHasOneURI(t *testing.T) {
 	})
 }
 
-func TestStandbyListsALongWindowBeforeItHasAllSizes(t *testing.T) {
+// handlerTransport is an http.RoundTripper without a socket.
+type handlerTransport struct{ http.Handler }
+
+func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	h.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+func TestStandbyListsALongWindowOfItsEdgesAtOnce(t *testing.T) {
 	runLiveFixture(t, func(t *testing.T, f *liveFixture) {
 		f.startedAt, f.windowLength = time.Now().Add(-time.Hour), 1700
-		f.files.Store("/live/high/1798.m4s", strings.Repeat("x", 1400))
+		for _, sequence := range []int{200, 1808} {
+			f.files.Store(fmt.Sprintf("/live/high/%d.m4s", sequence), strings.Repeat("x", 1400))
+		}
 		f.delay.Store(int64(30 * time.Millisecond))
-		f.server.source = SourceStandby
-		if status, body := f.reloadPlaylist(); status != http.StatusOK || !strings.HasSuffix(listURIs(body), "1797.m4s low/1798.m4s 1799.m4s") {
-			t.Errorf("status %d and a playlist that ends with %q, expected that the newest sizes apply", status, body[max(0, len(body)-200):])
+		edge := f.server.NewDecisionsHandler(func() *settings.Settings { return &settings.Settings{} }, func([]uint64) []*message.GroupUpdate {
+			return []*message.GroupUpdate{{CompleteUntilMs: time.Now().UnixMilli()}}
+		})
+		standby := f.newStandby(filepath.Join(t.TempDir(), "decisions"))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go standby.Run(ctx, &http.Client{Transport: handlerTransport{edge}}, []string{"http://edge.example"})
+		for range 20 {
+			f.reloadPlaylist()
+			time.Sleep(time.Second)
+		}
+		status, body := f.requestFrom(standby.BuildHandler(), "g0-0-0-0", highPath)
+		if status != http.StatusOK || strings.Count(body, "low/") != 2 || !strings.Contains(body, "low/200.m4s") || !strings.Contains(body, "low/1808.m4s") {
+			t.Errorf("status %d and a playlist that ends with %q, expected that all sizes apply", status, body[max(0, len(body)-200):])
+		}
+		time.Sleep(time.Minute)
+		readCount := f.readCount.Load()
+		if time.Sleep(time.Minute); f.readCount.Load() != readCount {
+			t.Error("a stream that nobody requests is still read after a minute")
 		}
 	})
 }

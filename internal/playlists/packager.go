@@ -77,6 +77,18 @@ func (c *cache[K, V]) find(key K) *V {
 	return nil
 }
 
+// listRecentKeys returns the keys that were opened within maxAge.
+func (c *cache[K, V]) listRecentKeys(maxAge time.Duration) (keys []K) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key, entry := range c.entries {
+		if time.Since(entry.usedAt) <= maxAge {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 // packager reads the media root over HTTP. Its requests do not grow with the groups.
 type packager struct {
 	client http.Client

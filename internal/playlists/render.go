@@ -89,6 +89,9 @@ func (r *rendering) renderPlaylist() (body replyBody, err error) {
 		r.prefetchPlaylist(r.playlist.FindRung(r.findCeilingKbps(r.schedule.Now)))
 	}
 	var content *fileContent
+	if path := r.playlist.Ladders[0][0].Playlist; path != "" {
+		r.usedStreams.open(path)
+	}
 	r.scheduleVariantReads(mapPath)
 	if r.hasExpectedNumbers() {
 		r.packager.recordStreamMap(r.path, mapPath)
@@ -322,15 +325,10 @@ func (r *rendering) limitOversizedSegments(window *segmentWindow, rungs []hls.Ru
 	r.prefetchPlaylist(r.playlist.FindRung(r.playlist.Ladder[len(r.playlist.Ladder)-2].Kbps))
 	minCount := getMinListedCount(window.playlist)
 	knownRungs, sizeReads := r.startSizeReads(window)
-	if r.source != SourceStandby {
-		waitForAll(sizeReads[:max(0, minCount-len(knownRungs))], r.getDeadline())
-	}
+	waitForAll(sizeReads[:max(0, minCount-len(knownRungs))], r.getDeadline())
 	waitForAll(sizeReads, r.startedAt.Add(recentTimeout))
-	newSizes, readCount := listSizes(window.records[len(knownRungs):], sizeReads)
-	// After the standby, only the packager's playlist is left, which differs in more URLs than one with unknown sizes.
-	if readCount += len(knownRungs); r.source != SourceStandby || readCount >= minCount {
-		rungs = rungs[:min(len(rungs), readCount)]
-	}
+	newSizes := listSizes(window.records[len(knownRungs):], sizeReads)
+	rungs = rungs[:min(len(rungs), len(knownRungs)+len(newSizes))]
 	for position, rung := range knownRungs[:min(len(rungs), len(knownRungs))] {
 		rungs[position] = min(rungs[position], rung)
 	}

@@ -48,6 +48,8 @@ type Server struct {
 	listings        cache[playlistKey, lockedListing]
 	// variantReads is keyed by a stream's manifest, and is true while scheduleVariantReads has work for that.
 	variantReads cache[string, atomic.Bool]
+	// usedStreams is keyed by the lowest playlist of each HLS stream that has been requested. A standby adds those of its edges.
+	usedStreams cache[string, struct{}]
 	// skipsVariantReads is for tests whose replies depend on when the packager was read.
 	skipsVariantReads bool
 

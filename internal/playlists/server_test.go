@@ -303,7 +303,7 @@ func TestStandbyHoldsTheLastDecisionsAcrossARestart(t *testing.T) {
 	var log group.Log
 	log.Apply(&message.GroupUpdate{Decisions: f.schedule.History, CompleteUntilMs: int64(start + clock.Hour)})
 	var isCopied atomic.Bool
-	edge := httptest.NewServer(NewDecisionsHandler(func() *settings.Settings { return &settings.Settings{} }, func(known []uint64) []*message.GroupUpdate {
+	edge := httptest.NewServer(f.server.NewDecisionsHandler(func() *settings.Settings { return &settings.Settings{} }, func(known []uint64) []*message.GroupUpdate {
 		isCopied.Store(known[0] == 1)
 		return []*message.GroupUpdate{log.BuildUpdate(0, known[0])}
 	}))
@@ -376,7 +376,7 @@ func TestStandbyKeepsTheDeploymentOfTheNewestEdge(t *testing.T) {
 		require.NoError(t, err)
 		current, err := settings.Decode(encoded)
 		require.NoError(t, err)
-		edge := httptest.NewServer(NewDecisionsHandler(func() *settings.Settings { return current }, func([]uint64) []*message.GroupUpdate {
+		edge := httptest.NewServer(f.server.NewDecisionsHandler(func() *settings.Settings { return current }, func([]uint64) []*message.GroupUpdate {
 			return []*message.GroupUpdate{{CompleteUntilMs: int64(c.completeUntilMs)}}
 		}))
 		require.NoError(t, standby.pollEdge(t.Context(), edge.Client(), edge.URL))

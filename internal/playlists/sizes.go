@@ -87,18 +87,15 @@ func isClosed(read <-chan struct{}) bool {
 	}
 }
 
-// listSizes returns the bytes of each of records, or 0 if those have not been read yet. The first readCount have been.
-func listSizes(records []*segmentRecord, sizeReads []<-chan struct{}) (byteCounts []int64, readCount int) {
-	byteCounts = make([]int64, len(records))
+// listSizes returns the bytes of each of records, up to the first that has not been read.
+func listSizes(records []*segmentRecord, sizeReads []<-chan struct{}) (byteCounts []int64) {
 	for position, sizeRead := range sizeReads {
-		if isClosed(sizeRead) {
-			byteCounts[position] = records[position].byteCount
-			if readCount == position {
-				readCount++
-			}
+		if !isClosed(sizeRead) {
+			break
 		}
+		byteCounts = append(byteCounts, records[position].byteCount)
 	}
-	return byteCounts, readCount
+	return byteCounts
 }
 
 // listKnownRungs returns the result of findRung for the size of each segment of w, up to the first that has not been read. findRung is

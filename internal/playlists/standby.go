@@ -40,7 +40,7 @@ const (
 )
 
 // NewDecisionsHandler returns an edge's handler of DecisionsPath. listUpdates takes a sequence for each shard, or fewer.
-func NewDecisionsHandler(getSettings func() *settings.Settings, listUpdates func(known []uint64) []*message.GroupUpdate) http.HandlerFunc {
+func (s *Server) NewDecisionsHandler(getSettings func() *settings.Settings, listUpdates func(known []uint64) []*message.GroupUpdate) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		var known []uint64
 		for _, field := range strings.FieldsFunc(request.URL.Query().Get("after"), func(character rune) bool { return character == ',' }) {
@@ -51,7 +51,7 @@ func NewDecisionsHandler(getSettings func() *settings.Settings, listUpdates func
 			}
 			known = append(known, sequence)
 		}
-		reply, current := &message.GroupUpdates{Updates: listUpdates(known)}, getSettings()
+		reply, current := &message.GroupUpdates{Updates: listUpdates(known), UsedPlaylists: s.ListUsedStreams()}, getSettings()
 		if digest := request.URL.Query().Get("settings"); digest != "" && digest != fmt.Sprint(current.GetDigest()) {
 			reply.DeploymentYaml, reply.SettingsDigest = current.GetMessage().GetDeploymentYaml(), current.GetDigest()
 		}
@@ -125,6 +125,9 @@ func (s *Standby) Run(ctx context.Context, client *http.Client, edgeURLs []strin
 		})
 	}
 	tasks.Go(func() { s.repeatTask(ctx, storeInterval, "serve every request", s.checkRefusals) })
+	tasks.Go(func() {
+		s.repeatTask(ctx, refreshInterval, "read the streams in use", func() error { s.server.scheduleUsedStreamReads(); return nil })
+	})
 	s.repeatTask(ctx, storeInterval, "store the decisions", s.storeDecisions)
 	tasks.Wait()
 }
@@ -196,6 +199,9 @@ func (s *Standby) pollEdge(ctx context.Context, client *http.Client, edgeURL str
 	updates, err := RequestDecisions(ctx, client, edgeURL, known, digest)
 	if err != nil {
 		return err
+	}
+	for _, path := range updates.UsedPlaylists {
+		s.server.usedStreams.open(path)
 	}
 	// An edge that is cut off has no newer decisions, and may have outdated settings.
 	if isNewest := s.applyUpdates(updates); !isNewest {

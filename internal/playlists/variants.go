@@ -14,7 +14,7 @@ const (
 )
 
 // scheduleVariantReads keeps the playlists and sizes of all video variants of the requested stream at hand. A player may switch to one that
-// has been unused at any time. Without its sizes, every edge would refuse it, and the standby would list other URLs than they do later.
+// has been unused at any time. Without its sizes, every edge would refuse it, and so would the standby.
 func (r *rendering) scheduleVariantReads(mapPath string) {
 	isScheduled := r.variantReads.open(r.playlist.Manifest)
 	if r.playlist.Ladders[0][0].Playlist == "" || r.skipsVariantReads || isScheduled.Swap(true) {
@@ -31,6 +31,22 @@ func (r *rendering) scheduleVariantReads(mapPath string) {
 			}
 		}
 	})
+}
+
+// ListUsedStreams returns GroupUpdates.UsedPlaylists.
+func (s *Server) ListUsedStreams() []string { return s.usedStreams.listRecentKeys(refreshDuration) }
+
+// scheduleUsedStreamReads lets a standby, which gets no requests while the edges work, replace them at once.
+func (s *Server) scheduleUsedStreamReads() {
+	for _, path := range s.ListUsedStreams() {
+		r := rendering{Server: s, topology: s.getTopology(), startedAt: time.Now()}
+		r.schedule.Now = clock.FromTime(r.startedAt)
+		if playlist, mapPath, err := s.packager.findPlaylist(r.topology.Deployment.SharedPlaylists, path, r.getDeadline()); err == nil {
+			s.packager.recordStreamMap(path, mapPath)
+			r.playlist = playlist
+			r.scheduleVariantReads(mapPath)
+		}
+	}
 }
 
 // readVariant ignores any failure, which a request for the variant reports.

@@ -194,10 +194,13 @@ func TestFirstViewerOfAnUnusedStreamKeepsItsURIs(t *testing.T) {
 		f.delay.Store(int64(20 * time.Millisecond))
 		// The edges refuse while they read the sizes, so the first reply is the standby's.
 		f.server.source = SourceStandby
-		f.reloadPlaylist()
-		time.Sleep(5 * time.Second)
-		f.reloadPlaylist()
-		require.ExpectedFailure(t, "first-viewer-of-a-dvr-stream", "listed URIs changed", f.checkChanges())
+		if status, body := f.reloadPlaylist(); status != RetryStatus {
+			t.Errorf("the status is %d, expected %d while the sizes are unknown: %.100s", status, RetryStatus, body)
+		}
+		time.Sleep(time.Second)
+		if body := f.expectPlayback(5 * time.Second); !strings.Contains(body, "low/200.m4s") {
+			t.Error("the oversized segment is listed from the high rendition")
+		}
 	})
 }
 

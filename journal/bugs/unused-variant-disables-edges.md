@@ -12,7 +12,10 @@ An edge that has served playlists for 30 s without a 503 for sizes answers 500, 
 
 **Cost.** The packager gets the requests for every variant of a stream from each edge that serves one of them: a `HEAD` for each segment, and each playlist once a second.
 
-**Open,** as `first-viewer-of-a-dvr-stream`: the same happens to a whole stream that nobody has requested for a minute, and behind a packager that takes over 0.7 s, its first request still gets 507.
-A 507 in place of unread sizes would stop all players for as long as a standby takes to read them, whenever it replaces the edges. Reading every stream of the maps costs each edge about 0.05 cores for each 4 h window.
+**A whole stream** that nobody had requested for a minute kept the bug, as did a standby that replaced the edges. A 507 in place of unread sizes had been rejected, because it would stop all players for as long as a standby takes to read them.
+Reading every stream of the maps would cost each edge about 0.05 cores for each 4 h window. Now the edges tell the standby which streams they serve, it reads those in advance, and no server lists a segment whose size it has not read.
 
-**Tests.** `TestUnusedVariantOfAStreamInUseIsServedAtOnce`, `TestUnusedStreamGetsNo503FromAStartedEdge`, `TestFirstViewerOfAnUnusedStreamKeepsItsURIs`.
+That costs the packager one more reader. The first viewer of an unused stream gets 507 on all variants but the lowest while the sizes are read: 1.1 s for 1,700 segments at a `HEAD` of 20 ms. So do all players if the standby has just started and no edge answers.
+Behind a packager that takes 0.6 s, a new standby answers its third request in place of its second.
+
+**Tests.** `TestUnusedVariantOfAStreamInUseIsServedAtOnce`, `TestUnusedStreamGetsNo503FromAStartedEdge`, `TestFirstViewerOfAnUnusedStreamKeepsItsURIs`, `TestStandbyListsALongWindowOfItsEdgesAtOnce`.

@@ -30,7 +30,7 @@ func (s *service) mountPlaylists() {
 		requestCount.Inc()
 		s.playlists.ServePlaylist(writer, request, scope)
 	}, pki.Pop))
-	serveDecisions := playlists.NewDecisionsHandler(h.GetSettings, func(known []uint64) (updates []*message.GroupUpdate) {
+	serveDecisions := s.playlists.NewDecisionsHandler(h.GetSettings, func(known []uint64) (updates []*message.GroupUpdate) {
 		s.do(func(_ clock.Millis, core *edge.Edge) { updates = core.ListGroupUpdates(known) })
 		return updates
 	})

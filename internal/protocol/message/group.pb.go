@@ -285,8 +285,10 @@ type GroupUpdates struct {
 	// deployment_yaml is that of the settings with settings_digest. An edge omits both if the standby has those settings.
 	DeploymentYaml []byte `protobuf:"bytes,2,opt,name=deployment_yaml,json=deploymentYaml,proto3" json:"deployment_yaml,omitempty"`
 	SettingsDigest uint64 `protobuf:"fixed64,3,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// used_playlists has the path of the lowest playlist of each HLS stream that the edge has served recently.
+	UsedPlaylists []string `protobuf:"bytes,4,rep,name=used_playlists,json=usedPlaylists,proto3" json:"used_playlists,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupUpdates) Reset() {
@@ -338,6 +340,13 @@ func (x *GroupUpdates) GetSettingsDigest() uint64 {
 		return x.SettingsDigest
 	}
 	return 0
+}
+
+func (x *GroupUpdates) GetUsedPlaylists() []string {
+	if x != nil {
+		return x.UsedPlaylists
+	}
+	return nil
 }
 
 // GroupPosition is what an edge tells a shard's leader about its groups.
@@ -498,11 +507,12 @@ const file_group_proto_rawDesc = "" +
 	"\tdecisions\x18\x03 \x03(\v2\x14.steer.GroupDecisionR\tdecisions\x12*\n" +
 	"\x11complete_until_ms\x18\x04 \x01(\x03R\x0fcompleteUntilMs\x120\n" +
 	"\x14first_valid_sequence\x18\x05 \x01(\x04R\x12firstValidSequence\x12-\n" +
-	"\x12cancelled_sequence\x18\x06 \x01(\x04R\x11cancelledSequence\"\x8e\x01\n" +
+	"\x12cancelled_sequence\x18\x06 \x01(\x04R\x11cancelledSequence\"\xb5\x01\n" +
 	"\fGroupUpdates\x12,\n" +
 	"\aupdates\x18\x01 \x03(\v2\x12.steer.GroupUpdateR\aupdates\x12'\n" +
 	"\x0fdeployment_yaml\x18\x02 \x01(\fR\x0edeploymentYaml\x12'\n" +
-	"\x0fsettings_digest\x18\x03 \x01(\x06R\x0esettingsDigest\"\x8f\x01\n" +
+	"\x0fsettings_digest\x18\x03 \x01(\x06R\x0esettingsDigest\x12%\n" +
+	"\x0eused_playlists\x18\x04 \x03(\tR\rusedPlaylists\"\x8f\x01\n" +
 	"\rGroupPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
