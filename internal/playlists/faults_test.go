@@ -34,6 +34,8 @@ type liveFixture struct {
 	*fixture
 	startedAt    time.Time
 	windowLength int
+	// slot selects the group of reloadPlaylist.
+	slot int
 	// getDuration and formatDate define the segments. formatDate may return "".
 	getDuration func(path string, sequence int) time.Duration
 	formatDate  func(sequence int, date time.Time, isFirst bool) string
@@ -85,7 +87,7 @@ func (f *liveFixture) reloadPlaylist() (status int, body string) {
 	f.t.Helper()
 	requestedAt := time.Now()
 	f.schedule.Now = clock.FromTime(requestedAt)
-	status, body = f.request("g0-0-0-0", highPath)
+	status, body = f.request(fmt.Sprint("g0-0-0-", f.slot), highPath)
 	if elapsed := time.Since(requestedAt); elapsed >= cdnTimeout {
 		f.t.Errorf("the response took %v", elapsed)
 	}
@@ -503,6 +505,19 @@ func TestNewServerListsTheSameURIsAfterAnOutageOfOneRendition(t *testing.T) {
 		f.restartServer()
 		f.reloadPlaylist()
 		require.ExpectedFailure(t, "rendition-outage-at-one-server", "listed URIs changed", f.checkChanges())
+	})
+}
+
+// A CDN spreads its requests over the edges, so each sees only some groups during an outage.
+func TestAllGroupsOfAServerListTheSameURIsAfterAnOutageOfOneRendition(t *testing.T) {
+	runLiveFixture(t, func(_ *testing.T, f *liveFixture) {
+		f.limitFromNow(0)
+		f.expectCeiling(20 * time.Second)
+		f.failPlaylist(lowPath, http.StatusNotFound)
+		f.expectPlayback(8 * time.Second)
+		f.restorePlaylist(lowPath)
+		f.slot = 1
+		f.expectCeiling(4 * time.Second)
 	})
 }
 

@@ -36,7 +36,8 @@ type playlistKey struct {
 	path  string
 }
 
-// lockedListing remembers the faults of the lower renditions' encoders. Without any, no playlist depends on it.
+// lockedListing remembers the faults of the lower renditions' encoders. Without any, no playlist depends on it. All groups share that of
+// a path, since an edge may get no request for some of them during a fault.
 type lockedListing struct {
 	sync.Mutex
 	hls.Listing
@@ -245,7 +246,7 @@ func (r *rendering) formatPlaylist(playlist *hls.MediaPlaylist, rungs []hls.Rung
 
 // spliceSegments needs a slot. It lends that and the listing to other requests while it waits for the packager.
 func (r *rendering) spliceSegments(playlist *hls.MediaPlaylist, rungs []hls.Rung) *hls.Spliced {
-	listing := r.listings.open(r.playlistKey)
+	listing := r.listings.open(r.path)
 	listing.Lock()
 	defer listing.Unlock()
 	sources := r.playlist.BuildSources(func(path string) (copied *hls.MediaPlaylist, isOutdated bool) {

@@ -45,7 +45,7 @@ type Server struct {
 	source          string
 	packager        packager
 	capacity        capacity
-	listings        cache[playlistKey, lockedListing]
+	listings        cache[string, lockedListing]
 	// variantReads is keyed by a stream's manifest, and is true while scheduleVariantReads has work for that.
 	variantReads cache[string, atomic.Bool]
 	// usedStreams is keyed by the lowest playlist of each HLS stream that has been requested. A standby adds those of its edges.
