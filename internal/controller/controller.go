@@ -103,6 +103,9 @@ func (c *Controller) Receive(now clock.Millis, from topology.NodeID, payload pro
 		}
 	case *message.SliceReply:
 		if l := c.findLeader(m.Shard); l != nil {
+			if m.Terms.GetRoundAtMs() > l.seller.GetTerms().GetRoundAtMs() {
+				l.groups.memberWeights = m.MemberWeights
+			}
 			l.seller.RecordReply(m)
 		}
 	case *message.AggregatorMove:

@@ -297,6 +297,7 @@ func (l *Ledger) sendReplies(now clock.Millis) {
 	for index := range replies {
 		if request := l.leadership.shards[index].findRecentRequest(now); request != nil {
 			replies[index] = &message.SliceReply{Shard: request.Shard, ArrivalsSequence: l.leadership.shards[index].countedSequence, Terms: l.leadership.terms}
+			replies[index].MemberWeights = l.leadership.listMemberWeights(topology.ShardID(index))
 		}
 	}
 	for _, a := range l.state.accounts {

@@ -1,6 +1,4 @@
-# Passive players without CMCD overload a declared PoP
-
-**Open.** Expected failure `capacity_ignored_without_cmcd`.
+# Passive players without CMCD overloaded a declared PoP
 
 **Found by** a model-run test of shared playlists.
 
@@ -8,4 +6,18 @@
 
 **Cause.** `planPopGroups` takes the capacity from the plan's figures, and a shard has no plan without measurements. A log line without CMCD is none, and the meters' bytes are not read as load.
 
-**Test.** `TestDeclaredCapacityCutsGroups`. Standard players on the same PoPs are cut to 1,185 kbit/s, and passive ones keep 7,800. An assertion on stalls did not show the bug in the simulator.
+**Fix.** The ledger already estimates each PoP's members for the money, from their joins and the meters. Its replies now give that weight to the shards, which cut the groups to an equal share of 95% of the stated capacity, and raise them to 85%.
+That holds with or without a plan, so an outage of the telemetry causes no cut. The edges' own counts would have covered only prompt logs.
+With one threshold and the usual margin of 4%, a group changed its rung every few seconds, because the weight varies by 7% with the rungs of another shard.
+
+**Cost.** Members that have left count until a meter shows it. Cells are stalls in ppm / kbit/s / QoE of one seed of `match.yaml`, with 1,000 viewers on shared playlists.
+
+| Cut to, raised to | Mixed players | Only passive ones | Those, with three times the cap |
+|---|---|---|---|
+| No such limit | 153 / 3,419 / 2.12 | 460 / 3,391 / 2.10 | 745 / 3,872 / 2.18 |
+| 90%, 80% | 166 / 3,399 / 2.12 | 275 / 3,031 / 2.01 | 483 / 3,436 / 2.07 |
+| 100%, 90% | | 348 / 3,155 / 2.04 | 495 / 3,607 / 2.12 |
+
+A small audience's groups are uneven, so a cut to 100% would leave some PoPs above their capacity.
+
+**Test.** `TestDeclaredCapacityCutsGroups`.

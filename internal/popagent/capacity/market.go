@@ -126,7 +126,7 @@ func (m *Market) Clear(now clock.Millis, shard topology.ShardID, bid *message.Ca
 	share := &message.CapacityShare{
 		Pop: uint32(m.pop), OldestMs: m.signal.OldestMs, State: m.signal.State, FailedAtMs: int64(m.failingAt),
 		CapacityKbps: m.signal.CapacityKbps, CapacityDeviation: float32(math.Sqrt(m.filter.variance)),
-		IsDistrusted: m.filter.logRatio < math.Log(maxDistrustedRatio), Headroom: float32(m.headroom), IsDeclared: m.isDeclared,
+		IsDistrusted: m.filter.logRatio < math.Log(maxDistrustedRatio), Headroom: float32(m.headroom), IsDeclared: m.isDeclared, StatedKbps: float32(m.statedKbps),
 		Audience: m.totals.audience, SizeFactor: float32(m.totals.sizeFactor), Delay: float32(m.measureDelay()),
 		Deficit: samples.DeficitSum / (samples.ModuleCount + deficitPriorCount),
 	}

@@ -1322,8 +1322,10 @@ type SliceReply struct {
 	Slice            *Slice       `protobuf:"bytes,2,opt,name=slice,proto3" json:"slice,omitempty"`
 	ArrivalsSequence int64        `protobuf:"varint,3,opt,name=arrivals_sequence,json=arrivalsSequence,proto3" json:"arrivals_sequence,omitempty"`
 	Terms            *BudgetTerms `protobuf:"bytes,4,opt,name=terms,proto3" json:"terms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// member_weights has, by PoP of the shard's region, the members of all ceiling groups. One that plays below its ceiling counts in part.
+	MemberWeights map[uint32]float32 `protobuf:"bytes,400,rep,name=member_weights,json=memberWeights,proto3" json:"member_weights,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed32,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SliceReply) Reset() {
@@ -1380,6 +1382,13 @@ func (x *SliceReply) GetArrivalsSequence() int64 {
 func (x *SliceReply) GetTerms() *BudgetTerms {
 	if x != nil {
 		return x.Terms
+	}
+	return nil
+}
+
+func (x *SliceReply) GetMemberWeights() map[uint32]float32 {
+	if x != nil {
+		return x.MemberWeights
 	}
 	return nil
 }
@@ -1965,13 +1974,17 @@ const file_budget_proto_rawDesc = "" +
 	"\x10settings_version\x18\x06 \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vrise_factor\x18\a \x01(\x01R\n" +
 	"riseFactor\x12\x1b\n" +
-	"\tseat_rate\x18\b \x01(\x03R\bseatRate\"\x9d\x01\n" +
+	"\tseat_rate\x18\b \x01(\x03R\bseatRate\"\xad\x02\n" +
 	"\n" +
 	"SliceReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\x05slice\x18\x02 \x01(\v2\f.steer.SliceR\x05slice\x12+\n" +
 	"\x11arrivals_sequence\x18\x03 \x01(\x03R\x10arrivalsSequence\x12(\n" +
-	"\x05terms\x18\x04 \x01(\v2\x12.steer.BudgetTermsR\x05terms\"\xac\x02\n" +
+	"\x05terms\x18\x04 \x01(\v2\x12.steer.BudgetTermsR\x05terms\x12L\n" +
+	"\x0emember_weights\x18\x90\x03 \x03(\v2$.steer.SliceReply.MemberWeightsEntryR\rmemberWeights\x1a@\n" +
+	"\x12MemberWeightsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"\xac\x02\n" +
 	"\x06Escrow\x12 \n" +
 	"\fopened_at_ms\x18\x01 \x01(\x03R\n" +
 	"openedAtMs\x12\"\n" +
@@ -2025,7 +2038,7 @@ func file_budget_proto_rawDescGZIP() []byte {
 	return file_budget_proto_rawDescData
 }
 
-var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_budget_proto_goTypes = []any{
 	(*Schedule)(nil),      // 0: steer.Schedule
 	(*Audience)(nil),      // 1: steer.Audience
@@ -2044,6 +2057,7 @@ var file_budget_proto_goTypes = []any{
 	(*MeterReadings)(nil), // 14: steer.MeterReadings
 	(*SpendBid)(nil),      // 15: steer.SpendBid
 	(*SpendPrice)(nil),    // 16: steer.SpendPrice
+	nil,                   // 17: steer.SliceReply.MemberWeightsEntry
 }
 var file_budget_proto_depIdxs = []int32{
 	2,  // 0: steer.Audience.pops:type_name -> steer.PopUse
@@ -2062,17 +2076,18 @@ var file_budget_proto_depIdxs = []int32{
 	0,  // 13: steer.Slice.schedule:type_name -> steer.Schedule
 	10, // 14: steer.SliceReply.slice:type_name -> steer.Slice
 	5,  // 15: steer.SliceReply.terms:type_name -> steer.BudgetTerms
-	10, // 16: steer.Escrow.slice:type_name -> steer.Slice
-	0,  // 17: steer.Escrow.allocated:type_name -> steer.Schedule
-	3,  // 18: steer.Escrow.arrivals:type_name -> steer.ArrivalSums
-	6,  // 19: steer.Escrow.holdings:type_name -> steer.CreditRequest
-	13, // 20: steer.MeterReadings.readings:type_name -> steer.MeterReading
-	13, // 21: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 16: steer.SliceReply.member_weights:type_name -> steer.SliceReply.MemberWeightsEntry
+	10, // 17: steer.Escrow.slice:type_name -> steer.Slice
+	0,  // 18: steer.Escrow.allocated:type_name -> steer.Schedule
+	3,  // 19: steer.Escrow.arrivals:type_name -> steer.ArrivalSums
+	6,  // 20: steer.Escrow.holdings:type_name -> steer.CreditRequest
+	13, // 21: steer.MeterReadings.readings:type_name -> steer.MeterReading
+	13, // 22: steer.MeterReadings.window_baselines:type_name -> steer.MeterReading
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_budget_proto_init() }
@@ -2086,7 +2101,7 @@ func file_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_budget_proto_rawDesc), len(file_budget_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

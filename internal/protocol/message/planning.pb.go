@@ -1323,7 +1323,9 @@ type CapacityShare struct {
 	// is_declared is true if the headroom is a constant of the deployment file.
 	IsDeclared bool `protobuf:"varint,21,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"`
 	// probed_at_ms is the time of the newest probe if that succeeded, and otherwise 0.
-	ProbedAtMs    int64 `protobuf:"varint,70,opt,name=probed_at_ms,json=probedAtMs,proto3" json:"probed_at_ms,omitempty"`
+	ProbedAtMs int64 `protobuf:"varint,70,opt,name=probed_at_ms,json=probedAtMs,proto3" json:"probed_at_ms,omitempty"`
+	// stated_kbps is the capacity that the PoP reports or declares, or 0.
+	StatedKbps    float32 `protobuf:"fixed32,71,opt,name=stated_kbps,json=statedKbps,proto3" json:"stated_kbps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1466,6 +1468,13 @@ func (x *CapacityShare) GetIsDeclared() bool {
 func (x *CapacityShare) GetProbedAtMs() int64 {
 	if x != nil {
 		return x.ProbedAtMs
+	}
+	return 0
+}
+
+func (x *CapacityShare) GetStatedKbps() float32 {
+	if x != nil {
+		return x.StatedKbps
 	}
 	return 0
 }
@@ -1822,7 +1831,7 @@ const file_planning_proto_rawDesc = "" +
 	"gated_kbps\x18\x05 \x01(\x02R\tgatedKbps\x12\x1d\n" +
 	"\n" +
 	"fixed_kbps\x18\x06 \x01(\x02R\tfixedKbps\x12%\n" +
-	"\x0efailover_count\x18\a \x01(\x02R\rfailoverCount\"\xbd\x04\n" +
+	"\x0efailover_count\x18\a \x01(\x02R\rfailoverCount\"\xde\x04\n" +
 	"\rCapacityShare\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
 	"\toldest_ms\x18\x02 \x01(\x03R\boldestMs\x12%\n" +
@@ -1843,7 +1852,9 @@ const file_planning_proto_rawDesc = "" +
 	"\vis_declared\x18\x15 \x01(\bR\n" +
 	"isDeclared\x12 \n" +
 	"\fprobed_at_ms\x18F \x01(\x03R\n" +
-	"probedAtMsJ\x04\b\x04\x10\bJ\x04\b\n" +
+	"probedAtMs\x12\x1f\n" +
+	"\vstated_kbps\x18G \x01(\x02R\n" +
+	"statedKbpsJ\x04\b\x04\x10\bJ\x04\b\n" +
 	"\x10\vJ\x04\b\r\x10\x0e\"T\n" +
 	"\x0eCapacityShares\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
