@@ -131,7 +131,7 @@ func (e *Edge) exchangeHealth(now clock.Millis, own health) {
 	e.updateReadiness(now, own, grantedPops)
 	if now-p.sentAt >= healthInterval {
 		p.sentAt = now
-		e.SendToPeers(&message.EdgeHealth{
+		e.sendToPeers(&message.EdgeHealth{
 			HasTokens: own.hasTokens, HasBatches: own.hasBatches, HasCredit: own.hasCredit, GrantedPops: grantedPops,
 			IsStarting: p.handover.isStarting, IsDraining: p.handover.isDraining, IsFull: p.isFull || p.isUnready,
 			Clock: uint32(e.clocks.Own), ObservedClocks: e.clocks.observed.ListClocks(),
@@ -160,8 +160,8 @@ func (s *supplyState) update(now clock.Millis, limiter *spendlimit.SpendLimiter)
 	s.isKnown = s.isKnown || limiter.HasSupplier() || s.confirmedSince != 0 && now-s.confirmedSince >= startTimeout
 }
 
-// SendToPeers sends payload to the edge's peers and relays.
-func (e *Edge) SendToPeers(payload proto.Message) {
+// sendToPeers sends payload to the edge's peers and relays.
+func (e *Edge) sendToPeers(payload proto.Message) {
 	for _, other := range slices.Concat(e.peers.peers, e.peers.relays) {
 		e.env.Send(other.id, payload)
 	}

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kiwara.example/steer/internal/admin/status"
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/storage/datadir"
@@ -40,6 +41,14 @@ func (n *Node) GetFreeze() *message.Freeze { return n.freeze }
 func (n *Node) mergeFreeze(received *message.Freeze) {
 	if status.CompareFreezes(received, n.freeze) > 0 {
 		n.SetFreeze(received)
+	}
+}
+
+// relayFreeze sends the node's order to a peer whose header shows an earlier one. It precedes the answer to that peer's message, so an
+// edge on an empty disk knows of a freeze before it has an admission token or a lease.
+func (n *Node) relayFreeze(peer topology.NodeID, peerRole config.Role, header *message.LinkHeader) {
+	if header.GetFreezeRank() < n.links.FreezeRank && message.IsAuthorized(n.freeze, n.role, peerRole) {
+		n.Send(peer, n.freeze)
 	}
 }
 

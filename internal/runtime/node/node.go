@@ -156,6 +156,7 @@ func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 	if !isAccepted || !message.IsAuthorized(envelope.Payload, sender.Role, n.role) || n.isFenced(sender.Role, envelope) {
 		return
 	}
+	n.relayFreeze(from, sender.Role, envelope.Header)
 	switch payload := envelope.Payload.(type) {
 	case *message.Settings:
 		n.receiveSettings(sender.Role, payload)
@@ -171,7 +172,7 @@ func (n *Node) Receive(from topology.NodeID, envelope link.Envelope) {
 		n.recordStatus(from, payload)
 	case *message.EdgeHealth:
 		if n.role != config.RoleEdge {
-			n.relayHealth(from, envelope.Header, payload)
+			n.relayHealth(from, payload)
 		} else {
 			n.core.Receive(n.now, from, payload)
 		}

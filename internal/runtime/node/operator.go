@@ -89,7 +89,7 @@ func (n *Node) replaceSettings(encoded *message.Settings) {
 	n.logger.Info("settings installed", "version", updated.Version)
 }
 
-// publishStatus sends the node's status to the ledgers, and an edge's freeze to its peers, once per interval.
+// publishStatus sends the node's status to the ledgers once per interval.
 func (n *Node) publishStatus() {
 	if n.now-clock.Millis(n.status.GetCreatedAtMs()) < nodestatus.Interval {
 		return
@@ -130,23 +130,15 @@ func (n *Node) publishStatus() {
 	n.auditFreezes()
 	n.reconcileSettings()
 	n.completeRemovals()
-	if n.sendToPeers != nil && n.getConfirmedFreeze() != nil {
-		n.sendToPeers(n.freeze)
-	}
 }
 
-// recordStatus keeps a peer's status and its newer freeze order, and tells an edge, a ledger, a controller or a pool's pop-agent of a freeze order that it lacks.
+// recordStatus keeps a peer's status and its newer freeze order.
 func (n *Node) recordStatus(from topology.NodeID, received *message.NodeStatus) {
 	if received.CreatedAtMs <= n.statuses[from].GetCreatedAtMs() {
 		return
 	}
 	n.statuses[from] = received
 	n.mergeFreeze(received.Freeze)
-	senderRole := n.settings.Topology.FindNode(from).Role
-	needsFreeze := senderRole != config.RoleAggregator && (senderRole != config.RolePopAgent || n.settings.Topology.Deployment.HasPool())
-	if needsFreeze && status.CompareFreezes(received.Freeze, n.freeze) < 0 {
-		n.Send(from, n.freeze)
-	}
 }
 
 // SetLoadError records the result of loading the local files that subject names. The node's status lists failures.

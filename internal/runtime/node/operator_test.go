@@ -129,6 +129,22 @@ func TestFreezeNeedsNoQuorumAndSurvivesRestarts(t *testing.T) {
 	tr.finish()
 }
 
+func TestNamedEdgesOnEmptyDisksObeyAFreezeWithoutTheLedger(t *testing.T) {
+	t.Parallel()
+	tr := startTrial(t, smallWorld+"budget: {cap_ratio: 3}\nevents: [{at: 30s, type: pop_capacity, pops: alpha-r01-1, factor: 0.3}]", engine.Options{})
+	edges := tr.Cluster.ListProcesses(config.RoleEdge)
+	cluster.InjectEach(tr.Cluster.ListProcesses(config.RoleLedger), (*cluster.Process).Kill)
+	tr.call(edges[0], func(now clock.Millis, n *node.Node) error { return storeFreeze(n, newFreezeOrder(now, true, "test")) })
+	tr.runFor(deliveryDuration)
+	cluster.InjectEach(edges, func(p *cluster.Process) func() { return p.KillWithDisk(disk.New()) })()
+	tr.requireShare("moves", 30*clock.Second, 0, 0, isMove)
+	for _, p := range edges {
+		if !p.GetNode().GetFreeze().GetFrozen() {
+			t.Errorf("%s is not frozen", p)
+		}
+	}
+}
+
 func TestFreezeOrdersWithoutALedgerAreAuditedOnce(t *testing.T) {
 	t.Parallel()
 	tr := startTrial(t, smallWorld, engine.Options{})

@@ -103,8 +103,8 @@ func (n *Node) listMemberHealths(pool, receiver topology.NodeID) (states []*mess
 	return states
 }
 
-// relayHealth answers an edge with the health of the members to which it may give way, and with a freeze order that it lacks.
-func (n *Node) relayHealth(edge topology.NodeID, header *message.LinkHeader, health *message.EdgeHealth) {
+// relayHealth answers an edge with the health of the members to which it may give way.
+func (n *Node) relayHealth(edge topology.NodeID, health *message.EdgeHealth) {
 	reply := &message.EdgeHealth{GroupsCompleteUntilMs: n.mergeGroupProgress(health.GroupsCompleteUntilMs)}
 	for _, pool := range n.settings.Topology.ListSiblingPools(edge) {
 		reply.Members = append(reply.Members, n.listMemberHealths(pool, edge)...)
@@ -117,9 +117,6 @@ func (n *Node) relayHealth(edge topology.NodeID, header *message.LinkHeader, hea
 		}
 	}
 	n.Send(edge, reply)
-	if header.GetFreezeRank() < n.links.FreezeRank {
-		n.Send(edge, n.freeze)
-	}
 }
 
 // mergeGroupProgress returns the furthest progress of each shard of own, since each edge may lack another shard's leader.

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"kiwara.example/steer/internal/aggregator"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
@@ -45,9 +43,8 @@ type registration struct {
 	handOver func(now clock.Millis) (isDone bool)
 	// replicas runs the Raft groups of a replicated role.
 	replicas *replica.Host
-	// setFrozen applies the emergency freeze, and sendToPeers passes it to the other nodes of the role.
-	setFrozen   func(isFrozen bool)
-	sendToPeers func(payload proto.Message)
+	// setFrozen applies the emergency freeze.
+	setFrozen func(isFrozen bool)
 	// confirmOrders tells a pool's member that it has the current settings and freeze.
 	confirmOrders func()
 	// isClockAnnounced reports whether the other edges know the clock of this one.
@@ -64,7 +61,7 @@ func startEdge(env role.Environment, observer Observer) (registration, error) {
 	core := edge.New(env, observer)
 	return registration{
 		core: core, fillStatus: core.FillStatus, handOver: core.HandOver,
-		setFrozen: core.SetFrozen, sendToPeers: core.SendToPeers, setWrongClock: core.SetWrongClock,
+		setFrozen: core.SetFrozen, setWrongClock: core.SetWrongClock,
 		confirmOrders: core.ConfirmOrders, isClockAnnounced: core.IsClockAnnounced,
 	}, nil
 }
