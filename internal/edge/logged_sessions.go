@@ -28,27 +28,36 @@ func (e *Edge) recordLiveEdges(now clock.Millis, regions []*message.RegionEdges)
 }
 
 // OwnsLoggedSession implements polling.Core. The owner is the process that issued token, which has counted the session since its join.
-// Once that is unreachable, the region's edges choose one by a hash. The members of a pool know each other only from the pop-agents.
+// Once that is unreachable, or lacks the pop-agents that a peer has, the region's edges choose one by a hash. The members of a pool know
+// each other only from the pop-agents.
 func (e *Edge) OwnsLoggedSession(now clock.Millis, token *playback.State) bool {
-	if token.Ceiling.Clock == e.clocks.Own {
-		return true
-	}
 	t := e.env.Settings.Topology
 	edges := t.Regions[token.Cohort.Region()].Edges
+	isIssuer := token.Ceiling.Clock == e.clocks.Own
 	if slices.ContainsFunc(edges, t.IsPool) {
 		live := e.liveEdges[token.Cohort.Region()].clocks
 		_, isIssuerLive := slices.BinarySearch(live, uint32(token.Ceiling.Clock))
-		return len(live) > 0 && !isIssuerLive && live[mixBits(token.Session)%uint64(len(live))] == uint32(e.clocks.Own)
+		return isIssuer || len(live) > 0 && !isIssuerLive && live[mixBits(token.Session)%uint64(len(live))] == uint32(e.clocks.Own)
 	}
-	if now-e.env.StartedAt <= cutOffTimeout || !slices.Contains(edges, e.env.Self) {
+	hasTokens := e.peers.own.hasTokens
+	isSuperior := func(other peer) bool { return other.isReachable(now) && other.report.HasTokens && slices.Contains(edges, other.id) }
+	if !hasTokens && slices.ContainsFunc(e.peers.peers, isSuperior) {
 		return false
+	}
+	if isIssuer || now-e.env.StartedAt <= cutOffTimeout || !slices.Contains(edges, e.env.Self) {
+		return isIssuer
 	}
 	computeRank := func(edge topology.NodeID) uint64 { return mixBits(token.Session ^ xxhash.Sum64String(string(edge))) }
 	ownRank := computeRank(e.env.Self)
 	return !slices.ContainsFunc(e.peers.peers, func(other peer) bool {
-		return other.isReachable(now) &&
+		return other.isReachable(now) && (other.report.HasTokens || !hasTokens) &&
 			(player.ClockID(other.report.Clock) == token.Ceiling.Clock || computeRank(other.id) > ownRank && slices.Contains(edges, other.id))
 	})
+}
+
+// MayBeCutOff implements polling.Core.
+func (e *Edge) MayBeCutOff(now clock.Millis) bool {
+	return e.peers.isolatedSince != 0 || hasLasted(now, e.peers.worseSince)
 }
 
 // CountLoggedSession implements polling.Core. It leaves the budget alone, which has reserved the session as an unseen one.

@@ -10,9 +10,11 @@ import (
 	"kiwara.example/steer/internal/edge/polling"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/role"
 )
 
 const loggedViewerCount = 40
@@ -140,4 +142,47 @@ func TestPassivePlayerOfAReplicatedLogCountsAfterItsPoolMemberHasEnded(t *testin
 		t.Errorf("%d edges accepted the line, expected at most 1", acceptedCount)
 	}
 	require.NoError(t, a.checkCount(1))
+}
+
+func TestPassivePlayerOfALogCountsBeyondItsToken(t *testing.T) {
+	a := newLoggedAudience(t, 0)
+	for index := range a.tokens {
+		a.tokens[index].ExpiresAt = a.now + 10*clock.Second
+	}
+	a.play(clock.Minute)
+	a.restartEdge(0, 10)
+	a.play(clock.Minute)
+	require.NoError(t, a.checkCount(loggedViewerCount))
+}
+
+func TestOnlyAnEdgeWithPopAgentsSettlesTheRouteOfAPassivePlayer(t *testing.T) {
+	for _, test := range []struct {
+		reachesPeer bool
+		expected    polling.Ownership
+	}{{true, polling.NotOwned}, {false, polling.OwnedTentatively}} {
+		a := newLoggedAudience(t, 0)
+		a.play(10 * clock.Second)
+		cutOff, healthy := a.edges[0], a.edges[1]
+		for end := a.now + 10*clock.Second; a.now < end; {
+			a.now += role.TickInterval
+			a.renewPermissions(healthy)
+			for index, e := range a.edges {
+				e.Tick(a.now)
+				for _, sent := range roletest.Take[*message.EdgeHealth](a.outboxes[index]) {
+					if test.reachesPeer {
+						a.edges[1-index].Receive(a.now, e.env.Self, sent.Payload)
+					}
+				}
+			}
+		}
+		for _, token := range a.tokens {
+			records := []polling.Record{{State: token, Measurement: polling.Measurement{Path: token.Path}, Source: polling.FromReplicatedLog}}
+			var ownerships [2]polling.Ownership
+			cutOff.FindOwnerships(a.now, records, ownerships[:1])
+			healthy.FindOwnerships(a.now, records, ownerships[1:])
+			if expected := [2]polling.Ownership{test.expected, polling.OwnedByLog}; ownerships != expected {
+				t.Fatalf("with reachesPeer %t, the ownerships of session %d are %v, expected %v", test.reachesPeer, token.Session, ownerships, expected)
+			}
+		}
+	}
 }

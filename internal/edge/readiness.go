@@ -33,6 +33,8 @@ func (h health) isWorseThan(other health) bool {
 
 // readiness has the time since which each result of the comparison with the siblings holds, or 0.
 type readiness struct {
+	// own has the roles that the edge reached at that comparison.
+	own health
 	// inferiorSince makes the edge unready. It keeps the sessions that it has.
 	inferiorSince clock.Millis
 	// worseSince: a sibling reaches more roles. behindHalfSince: at least half of the edges with the same roles have more PoPs, so the
@@ -47,6 +49,7 @@ type readiness struct {
 // updateReadiness compares the edge, which reaches the roles of own and the grantors of grantedPops, with its siblings.
 func (e *Edge) updateReadiness(now clock.Millis, own health, grantedPops []uint32) {
 	p := e.peers
+	p.own = own
 	var isInferior, isWorse, isBehindAny bool
 	isIsolated := !own.hasTokens && len(p.siblings) > 0
 	equalRoleCount, betterCount := 1, 0

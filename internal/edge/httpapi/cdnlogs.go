@@ -16,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog"
 	"kiwara.example/steer/internal/edge/httpapi/cmcd"
 	"kiwara.example/steer/internal/edge/polling"
@@ -25,6 +26,7 @@ import (
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
+	"kiwara.example/steer/internal/signing"
 )
 
 const (
@@ -223,7 +225,7 @@ func (b *logBatch) addLine(line []byte) error {
 	case request.At < b.flushedAt-telemetry.MaxWindow:
 		b.result.Stale += countUnless(lacksBytes)
 	default:
-		measurement, badKeyCount := b.convertLine(&state, &request)
+		measurement, badKeyCount := b.convertLine(&state, &t.Pops[path], &request)
 		b.badKeyCount += badKeyCount
 		converted := polling.Record{State: state, Source: b.source, Measurement: measurement}
 		converted.Measurement.At = request.At
@@ -244,7 +246,7 @@ func countUnless(isInvalid bool) int {
 	return 1
 }
 
-func (b *logBatch) convertLine(state *playback.State, request *cdnlog.Request) (m polling.Measurement, badKeyCount int) {
+func (b *logBatch) convertLine(state *playback.State, pop *topology.Pop, request *cdnlog.Request) (m polling.Measurement, badKeyCount int) {
 	var record cmcd.Record
 	record.ParseQueryValue(request.CMCD)
 	badKeyCount = record.BadKeyCount
@@ -253,9 +255,21 @@ func (b *logBatch) convertLine(state *playback.State, request *cdnlog.Request) (
 	}
 	record.URL = nil
 	record.SetResponseCode(request.Status, request.Status != 0)
+	if isFalseRefusal(pop, request) {
+		record.SetResponseCode(0, true)
+	}
 	// A gate may have served another rendition than the player's CMCD names.
 	record.BitrateKbps = cmp.Or(request.ServedKbps, record.BitrateKbps)
 	return b.catalog.convertRecord(state, &record), badKeyCount
+}
+
+// isFalseRefusal reports whether pop has refused a valid token for no reason of steer's, as it does if it lacks a signing key.
+func isFalseRefusal(pop *topology.Pop, request *cdnlog.Request) bool {
+	if pop.Gate != "" || request.Status != http.StatusUnauthorized && request.Status != http.StatusForbidden {
+		return false
+	}
+	_, coverage := signing.ParseToken(request.Token)
+	return coverage.ExpiresAt == 0 || request.At < coverage.ExpiresAt
 }
 
 // flushRecords runs inside Options.Do.

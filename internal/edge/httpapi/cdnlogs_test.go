@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog/logtest"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
@@ -45,6 +47,27 @@ func TestEachLogFormatGivesTheSameRecord(t *testing.T) {
 			expectEqual(t, "result of a late line", postEntry(entry), logResult{Stale: 1})
 			expectEqual(t, "bytes of a late line", v.edge.lastLine.ByteCount, 151_000)
 		})
+	}
+}
+
+func TestRefusalOfAValidSessionBlamesOnlyAPopWithoutAGate(t *testing.T) {
+	for _, test := range []struct {
+		gate               config.Gate
+		signatureLifetime  clock.Millis
+		expectedErrorCount uint32
+	}{{"", 0, 1}, {"", clock.Minute, 1}, {"", -clock.Minute, 0}, {config.GateEdgeCompute, 0, 0}} {
+		for _, status := range []int{http.StatusUnauthorized, http.StatusForbidden} {
+			v := newFixture(t).startPlaying(popA)
+			v.server.getCatalog().topology.Pops[popA].Gate = test.gate
+			entry := v.buildLogEntry(status, "")
+			if test.signatureLifetime != 0 {
+				entry.Token += fmt.Sprintf(".%d", (*v.now+test.signatureLifetime)/clock.Second)
+				entry.Token = strings.Replace(entry.Token, ".", ".a~signature.", 1)
+			}
+			delivery := logtest.BuildDelivery(config.DefaultLogFormatName, string(pki.LogStream), []logtest.Entry{entry})
+			expectEqual(t, "result", v.postLog("", string(delivery.Body)), logResult{Accepted: 1})
+			expectEqual(t, fmt.Sprintf("errors of %d with %+v", status, test), v.edge.lastRecord.Measurement.ErrorCount, test.expectedErrorCount)
+		}
 	}
 }
 

@@ -393,6 +393,8 @@ func (v *viewer) expectReport(parameters, expected string, headers ...string) {
 
 func (*scriptedEdge) OwnsLoggedSession(clock.Millis, *playback.State) bool { return false }
 
+func (*scriptedEdge) MayBeCutOff(clock.Millis) bool { return false }
+
 func (*scriptedEdge) CountLoggedSession(clock.Millis, *player.Report) {}
 
 func (*scriptedEdge) ReleaseLoggedSession(uint64) {}

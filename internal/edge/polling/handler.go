@@ -16,6 +16,8 @@ type Core interface {
 	HandleMeasurements(now clock.Millis, reports []player.Report)
 	// OwnsLoggedSession reports whether this is the one edge that counts the passive player of token from its log lines.
 	OwnsLoggedSession(now clock.Millis, token *playback.State) bool
+	// MayBeCutOff reports whether another edge may have taken over the sessions of this one.
+	MayBeCutOff(now clock.Millis) bool
 	// CountLoggedSession takes a report of such an open session, which has a path and may have no measurement.
 	CountLoggedSession(now clock.Millis, report *player.Report)
 	// ReleaseLoggedSession stops counting an open session that another edge now owns.

@@ -18,15 +18,19 @@ const (
 	OwnedByLog
 	// OwnedByGate means that a gate renews the grant of a passive player here.
 	OwnedByGate
-	// OwnedTentatively means that a gate renews the grant here, although the player may poll another edge.
+	// OwnedTentatively means that another edge may own the session too: a gate renews the grant here for a player that polls, or
+	// this edge may be cut off.
 	OwnedTentatively
 )
 
 // FindOwnerships sets ownerships[i] to the ownership of records[i], of which it reads only the state and the path. It changes no session.
 func (h *Handler) FindOwnerships(now clock.Millis, records []Record, ownerships []Ownership) {
 	h.findSessions(records)
+	mayBeCutOff := h.core.MayBeCutOff(now)
 	for index := range records {
-		ownerships[index] = h.findOwnership(now, &records[index])
+		if ownerships[index] = h.findOwnership(now, &records[index]); mayBeCutOff && ownerships[index] != NotOwned {
+			ownerships[index] = OwnedTentatively
+		}
 	}
 }
 

@@ -76,7 +76,8 @@ func (h *Handler) handleRecord(now clock.Millis, record *Record) RecordOutcome {
 	m := &record.Measurement
 	interval := h.getInterval(record.State.Channel)
 	switch {
-	case now >= record.State.ExpiresAt && (s == nil || now >= s.issued.ExpiresAt):
+	// A PoP without a gate serves a token whatever its lifetime, and nothing but the log renews such a session.
+	case now >= record.State.ExpiresAt && (s == nil || now >= s.issued.ExpiresAt) && !h.isShownOnlyByLog(record):
 		return RecordExpired
 	case record.Source != FromPlayer && (now-m.At > telemetry.MaxWindow || now-m.At < -clock.MaxSkew):
 		return RecordStale

@@ -2,7 +2,6 @@ package logship
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"net/http"
 	"strconv"
@@ -50,9 +49,9 @@ func (l *Line) getStatus(name string) int {
 	return l.record.GetInt(name)
 }
 
-// isUnauthorized reports whether the PoP has refused the line's token.
-func (l *Line) isUnauthorized() bool {
-	status := cmp.Or(l.getStatus("refusal"), l.getStatus("status"))
+// isUnauthorized reports whether the status in member refuses the line's token.
+func (l *Line) isUnauthorized(member string) bool {
+	status := l.getStatus(member)
 	return status == http.StatusUnauthorized || status == http.StatusForbidden
 }
 

@@ -108,12 +108,13 @@ func (r *Router) AddLine(now clock.Millis, line *Line) {
 
 func (r *Router) routeLine(now clock.Millis, line *Line, added heldLine, token []byte, state *playback.State) {
 	s := r.sessions[state.Session]
+	// A PoP that refuses valid tokens is failing. But forged ones must leave half of the lookups and routes to the other sessions.
+	hasSpareRoom := 2*len(r.search.text) < maxLookupPartBytes && 2*len(r.sessions) < maxSessionCount
+	if s == nil && line.isUnauthorized("refusal") || (s == nil || s.edge == nil) && !hasSpareRoom && line.isUnauthorized("status") {
+		r.omitLine(now, added, Unattributed)
+		return
+	}
 	if s == nil {
-		// Forged tokens would take the lookups of real sessions.
-		if line.isUnauthorized() {
-			r.omitLine(now, added, Unattributed)
-			return
-		}
 		if len(r.sessions) >= maxSessionCount {
 			r.omitLine(now, added, Overflow)
 			return

@@ -255,13 +255,29 @@ func TestSessionWithoutAnEdgeIsSearchedRarely(t *testing.T) {
 	})
 }
 
-func TestRefusedTokenIsNotSearched(t *testing.T) {
+func TestTokenThatAGateRefusesIsNotSearched(t *testing.T) {
 	runFixture(t, 1, false, func(f *fixture) {
 		f.addLine(formatLine(1, player.Passive, `"status":"0","refusal":"403"`))
-		f.addLine(formatLine(2, player.Passive, `"status":403`))
 		f.advance(time.Second)
 		if actual := f.edges[0].lookedUpCount; actual != 0 {
 			f.Errorf("the edge got %d lookups, expected none", actual)
+		}
+	})
+}
+
+func TestTokensThatAPopRefusesLeaveRoomInTheSearch(t *testing.T) {
+	runFixture(t, 1, false, func(f *fixture) {
+		const refusedCount, playingCount = maxLookupPartBytes / 50, 100
+		f.assignSessions(playingCount + 1)
+		for session := range uint64(refusedCount) {
+			f.addLine(formatLine(playingCount+1+session, player.Passive, `"status":403`))
+		}
+		for session := range uint64(playingCount) {
+			f.addLine(formatLine(1+session, player.Passive, videoMembers))
+		}
+		f.advance(time.Second)
+		if actual := f.edges[0].ownedCount; actual < playingCount+1 {
+			f.Errorf("the edge got %d lines of its sessions, expected those of %d that play and 1 that is refused", actual, playingCount)
 		}
 	})
 }
