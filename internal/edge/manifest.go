@@ -21,8 +21,13 @@ func needsManifest(report *player.Report) bool {
 // cannot leave the PoPs with a gate or shared playlists keeps the whole ladder.
 func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop topology.PopID) {
 	report := request.Report
-	if e.limiter.FollowsGroups() && e.env.Settings.IsSteered(report.Session) ||
-		e.isCeilingEnforced(report, pop) && !e.limiter.HasUngatedFallback(report) && !e.dispatcher.NeedsUngatedFallback(now, report.Cohort) {
+	if e.limiter.FollowsGroups() && e.env.Settings.IsSteered(report.Session) {
+		if !e.limiter.IsConfirmed(now) && !e.isCeilingEnforced(report, pop) {
+			report.MaxKbps = uint16(e.limiter.LimitManifestKbps(now, report, pop, uint32(cmp.Or(report.MaxKbps, math.MaxUint16))))
+		}
+		return
+	}
+	if e.isCeilingEnforced(report, pop) && !e.limiter.HasUngatedFallback(report) && !e.dispatcher.NeedsUngatedFallback(now, report.Cohort) {
 		return
 	}
 	feeKbps := e.env.Settings.Topology.Channels[report.Channel].ComputeFeeKbps(&e.env.Settings.Topology.Pops[pop])

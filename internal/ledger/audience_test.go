@@ -7,7 +7,6 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
-	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -123,9 +122,8 @@ func TestJoinersDoNotTakeTheManifestsOfPausedPlayers(t *testing.T) {
 			w.runUntil(240)
 			w.setPausedShare(0)
 			w.runUntil(480)
-			requireWithin(t, "playing viewers", float64(w.countPlaying()), 115, 200)
-			requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.85, 1.6)
-			require.ExpectedFailure(t, "joiners_take_paused_manifests", `spend ratio is 1\.`, checkRange("spend ratio", w.computeSpendRatio(1), 0, 1))
+			requireWithin(t, "playing viewers", float64(w.countPlaying()), 200, 200)
+			requireWithin(t, "spend ratio", w.computeSpendRatio(1), 0.85, 1)
 		})
 	}
 }

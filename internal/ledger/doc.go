@@ -85,8 +85,8 @@
 // Silent floors count, up to their PoP's peak, until its meter shows that they have left or budget.media_url_lifetime
 // has passed. A paused player keeps its seat for 20 min, or two windows if that is less. That time falls to 17 s (140 s
 // behind a gate) as the audience grows from 35% to 45% of the cap; after it, the player resumes as a joiner does. If
-// manifests fall faster than viewers usually leave, their earlier mean stays reserved for 15 to 30 min. A seat has no
-// end, so it must fit each scheduled cap of the next 7 days.
+// manifests fall faster than viewers usually leave, their earlier mean stays reserved for 15 to 30 min. A sudden fall
+// also stays reserved beside the later joiners (pause.go). A seat has no end, so it must fit each scheduled cap of the next 7 days.
 //
 // # Pathways without a gate
 //

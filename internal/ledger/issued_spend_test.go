@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
@@ -187,10 +188,11 @@ func TestPassivePlayersThatOutstayTheOthersCountAsSpendUntilAReading(t *testing.
 	requireWithin(t, "counted spend / bill", w.computeCountedShare(), 0.97, 1.3)
 }
 
-// A passive and a standard player join every 2 s. The former stay, the latter leave after 20 s, and no meter has a reading yet.
-func TestStreamOfPassivePlayersThatOutstayTheOthersStaysWithinTheCap(t *testing.T) {
-	t.Parallel()
+// runPassiveStream returns the spend ratio if a passive and a standard player join every 2 s. The former stay, the latter leave after 20 s,
+// and no meter has a reading yet.
+func runPassiveStream(t *testing.T, expectedViewerCount int) float64 {
 	options := newUngatedOptions(player.Passive, 100, 3000)
+	options.edit = func(d *config.Deployment) { d.Regions[0].ExpectedViewers = expectedViewerCount }
 	options.window, options.arePopsSilent = 10*time.Minute, true
 	w := newWorld(t, options)
 	w.propose, w.viewers = proposeLowestRung, nil
@@ -207,6 +209,13 @@ func TestStreamOfPassivePlayersThatOutstayTheOthersStaysWithinTheCap(t *testing.
 		w.viewers = slices.DeleteFunc(w.viewers, func(v *viewer) bool { return v.kind == player.Standard && v.id+20 <= w.lastSessionID })
 		w.runUntil(seconds)
 	}
-	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1.5)
-	require.ExpectedFailure(t, "passive_stream_behind_late_meter", `spend ratio is [12]\.`, checkRange("spend ratio", w.computeSpendRatio(0), 0, 1))
+	requireWithin(t, "refused joins", float64(w.refusalCount), 0, 0)
+	return w.computeSpendRatio(0)
+}
+
+func TestStreamOfPassivePlayersThatOutstayTheOthersStaysWithinTheCap(t *testing.T) {
+	t.Parallel()
+	requireWithin(t, "spend ratio", runPassiveStream(t, 0), 0.5, 1)
+	requireWithin(t, "spend ratio of a declared audience", runPassiveStream(t, 310), 0.3, 1)
+	require.ExpectedFailure(t, "passive_stream_behind_late_meter", `spend ratio is 1\.`, checkRange("spend ratio", runPassiveStream(t, 100), 0, 1))
 }

@@ -105,15 +105,15 @@ func (m *meter) countSilences(now clock.Millis, reported *message.Audience, arri
 	}
 	m.floors.followReports(m.checkpoint, floorRates, reported.PassiveFloorRate, peakRate, m.isWorstCase(), func(id int, rate int64) { addFloors(id, rate, isEdgeMissing) })
 	addToUnseenFalls := func(sign float64) {
-		for _, e := range m.manifests.entries {
-			if pop := &m.pops[e.PopNumber-1]; pop.getMeteredAt() >= m.checkpoint-ratePeriod {
-				pop.usage.unseenFall += sign * float64(e.Rate)
+		for id := range m.pops {
+			if pop := &m.pops[id]; pop.getMeteredAt() >= m.checkpoint-ratePeriod {
+				pop.usage.unseenFall += sign * float64(m.manifests.pops[id].activeRate)
 			}
 		}
 	}
-	addToUnseenFalls(-1)
-	m.manifests.followReports(m.checkpoint, manifestRates, 0, math.MaxInt64, false, m.addSilentManifests)
 	addToUnseenFalls(1)
+	m.manifests.followReports(m.checkpoint, manifestRates, 0, math.MaxInt64, false, m.addSilentManifests)
+	addToUnseenFalls(-1)
 	m.floors.compact(now)
 	m.manifests.compact(now)
 }
@@ -171,7 +171,7 @@ func (m *meter) measureShownFloors(now clock.Millis, a *audience) int64 {
 		hidingRate += float64(m.manifests.pops[id].activeRate)
 	}
 	// A player without the module can pause and still report its bitrate. That hides the bytes of sessions which the meters have shown.
-	hiddenRate := min(hidingRate, float64(updatePeak(a.ShownPeak, now, pauseLength, int64(shownFloorFactor*provenRate))))
+	hiddenRate := min(hidingRate, float64(updatePeak(a.ShownPeak, now, pauseLength, min(int64(shownFloorFactor*provenRate), max(a.FloorPeak.Current, a.FloorPeak.Previous)))))
 	return int64(max(hiddenRate, shownFloorFactor*(risenRate+max(0, unseenRate-a.ManifestRate))))
 }
 

@@ -1101,6 +1101,9 @@ type AudienceEstimate struct {
 	// of its values.
 	MemberPeak    *RecentPeak `protobuf:"bytes,401,opt,name=member_peak,json=memberPeak,proto3" json:"member_peak,omitempty"`
 	MemberWeights *RecentPeak `protobuf:"bytes,402,opt,name=member_weights,json=memberWeights,proto3" json:"member_weights,omitempty"`
+	Pause         *Pause      `protobuf:"bytes,21,opt,name=pause,proto3" json:"pause,omitempty"`
+	// checked_rate is a decaying sum of the expected departures of passive players whose time the readings cover.
+	CheckedRate   float64 `protobuf:"fixed64,22,opt,name=checked_rate,json=checkedRate,proto3" json:"checked_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1278,100 @@ func (x *AudienceEstimate) GetMemberWeights() *RecentPeak {
 	return nil
 }
 
+func (x *AudienceEstimate) GetPause() *Pause {
+	if x != nil {
+		return x.Pause
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetCheckedRate() float64 {
+	if x != nil {
+		return x.CheckedRate
+	}
+	return 0
+}
+
+// Pause is a sudden loss of the manifests' spend, which may return.
+type Pause struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// paused_rate is reserved until until_ms.
+	PausedRate float64 `protobuf:"fixed64,1,opt,name=paused_rate,json=pausedRate,proto3" json:"paused_rate,omitempty"`
+	UntilMs    int64   `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// lost_rate and rate_seconds are decaying sums of all losses, and of the playing rate over time.
+	LostRate    float64 `protobuf:"fixed64,3,opt,name=lost_rate,json=lostRate,proto3" json:"lost_rate,omitempty"`
+	RateSeconds float64 `protobuf:"fixed64,4,opt,name=rate_seconds,json=rateSeconds,proto3" json:"rate_seconds,omitempty"`
+	// follows_groups means that the rates are numbers of members.
+	FollowsGroups bool `protobuf:"varint,5,opt,name=follows_groups,json=followsGroups,proto3" json:"follows_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pause) Reset() {
+	*x = Pause{}
+	mi := &file_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pause) ProtoMessage() {}
+
+func (x *Pause) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pause.ProtoReflect.Descriptor instead.
+func (*Pause) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Pause) GetPausedRate() float64 {
+	if x != nil {
+		return x.PausedRate
+	}
+	return 0
+}
+
+func (x *Pause) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Pause) GetLostRate() float64 {
+	if x != nil {
+		return x.LostRate
+	}
+	return 0
+}
+
+func (x *Pause) GetRateSeconds() float64 {
+	if x != nil {
+		return x.RateSeconds
+	}
+	return 0
+}
+
+func (x *Pause) GetFollowsGroups() bool {
+	if x != nil {
+		return x.FollowsGroups
+	}
+	return false
+}
+
 // SilentFloors is the floors or manifests of sessions that do not report.
 type SilentFloors struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1296,7 +1393,7 @@ type SilentFloors struct {
 
 func (x *SilentFloors) Reset() {
 	*x = SilentFloors{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1405,7 @@ func (x *SilentFloors) String() string {
 func (*SilentFloors) ProtoMessage() {}
 
 func (x *SilentFloors) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1418,7 @@ func (x *SilentFloors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilentFloors.ProtoReflect.Descriptor instead.
 func (*SilentFloors) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SilentFloors) GetRate() int64 {
@@ -1385,7 +1482,7 @@ type RecentPeak struct {
 
 func (x *RecentPeak) Reset() {
 	*x = RecentPeak{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1494,7 @@ func (x *RecentPeak) String() string {
 func (*RecentPeak) ProtoMessage() {}
 
 func (x *RecentPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1507,7 @@ func (x *RecentPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentPeak.ProtoReflect.Descriptor instead.
 func (*RecentPeak) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecentPeak) GetFromMs() int64 {
@@ -1452,7 +1549,7 @@ type Estimate struct {
 
 func (x *Estimate) Reset() {
 	*x = Estimate{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1561,7 @@ func (x *Estimate) String() string {
 func (*Estimate) ProtoMessage() {}
 
 func (x *Estimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1574,7 @@ func (x *Estimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
 func (*Estimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Estimate) GetUntilMs() int64 {
@@ -1556,7 +1653,7 @@ type WindowSpend struct {
 
 func (x *WindowSpend) Reset() {
 	*x = WindowSpend{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1665,7 @@ func (x *WindowSpend) String() string {
 func (*WindowSpend) ProtoMessage() {}
 
 func (x *WindowSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1678,7 @@ func (x *WindowSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowSpend.ProtoReflect.Descriptor instead.
 func (*WindowSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WindowSpend) GetWindow() int64 {
@@ -1675,7 +1772,7 @@ type PopSpend struct {
 
 func (x *PopSpend) Reset() {
 	*x = PopSpend{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1784,7 @@ func (x *PopSpend) String() string {
 func (*PopSpend) ProtoMessage() {}
 
 func (x *PopSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1797,7 @@ func (x *PopSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopSpend.ProtoReflect.Descriptor instead.
 func (*PopSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PopSpend) GetPop() uint32 {
@@ -1784,7 +1881,7 @@ type CounterGap struct {
 
 func (x *CounterGap) Reset() {
 	*x = CounterGap{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1893,7 @@ func (x *CounterGap) String() string {
 func (*CounterGap) ProtoMessage() {}
 
 func (x *CounterGap) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1906,7 @@ func (x *CounterGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterGap.ProtoReflect.Descriptor instead.
 func (*CounterGap) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CounterGap) GetFromMs() int64 {
@@ -1877,7 +1974,7 @@ type SpendPeriod struct {
 
 func (x *SpendPeriod) Reset() {
 	*x = SpendPeriod{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1986,7 @@ func (x *SpendPeriod) String() string {
 func (*SpendPeriod) ProtoMessage() {}
 
 func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1999,7 @@ func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPeriod.ProtoReflect.Descriptor instead.
 func (*SpendPeriod) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SpendPeriod) GetFromMs() int64 {
@@ -1964,7 +2061,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2073,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2086,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Account) GetShard() uint32 {
@@ -2054,7 +2151,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2163,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2176,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedgerSnapshot) GetSettings() *SettingsHistory {
@@ -2295,7 +2392,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12-\n" +
 	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\x12\x1b\n" +
-	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRate\"\xb0\a\n" +
+	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRate\"\xf7\a\n" +
 	"\x10AudienceEstimate\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12!\n" +
@@ -2324,7 +2421,16 @@ const file_ledger_proto_rawDesc = "" +
 	"raisedRate\x123\n" +
 	"\vmember_peak\x18\x91\x03 \x01(\v2\x11.steer.RecentPeakR\n" +
 	"memberPeak\x129\n" +
-	"\x0emember_weights\x18\x92\x03 \x01(\v2\x11.steer.RecentPeakR\rmemberWeights\"\xe6\x01\n" +
+	"\x0emember_weights\x18\x92\x03 \x01(\v2\x11.steer.RecentPeakR\rmemberWeights\x12\"\n" +
+	"\x05pause\x18\x15 \x01(\v2\f.steer.PauseR\x05pause\x12!\n" +
+	"\fchecked_rate\x18\x16 \x01(\x01R\vcheckedRate\"\xaa\x01\n" +
+	"\x05Pause\x12\x1f\n" +
+	"\vpaused_rate\x18\x01 \x01(\x01R\n" +
+	"pausedRate\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x1b\n" +
+	"\tlost_rate\x18\x03 \x01(\x01R\blostRate\x12!\n" +
+	"\frate_seconds\x18\x04 \x01(\x01R\vrateSeconds\x12%\n" +
+	"\x0efollows_groups\x18\x05 \x01(\bR\rfollowsGroups\"\xe6\x01\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12 \n" +
@@ -2425,7 +2531,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ledger_proto_goTypes = []any{
 	(*LedgerRecord)(nil),     // 0: steer.LedgerRecord
 	(*ReadBarrier)(nil),      // 1: steer.ReadBarrier
@@ -2438,76 +2544,78 @@ var file_ledger_proto_goTypes = []any{
 	(*PopMeter)(nil),         // 8: steer.PopMeter
 	(*Silence)(nil),          // 9: steer.Silence
 	(*AudienceEstimate)(nil), // 10: steer.AudienceEstimate
-	(*SilentFloors)(nil),     // 11: steer.SilentFloors
-	(*RecentPeak)(nil),       // 12: steer.RecentPeak
-	(*Estimate)(nil),         // 13: steer.Estimate
-	(*WindowSpend)(nil),      // 14: steer.WindowSpend
-	(*PopSpend)(nil),         // 15: steer.PopSpend
-	(*CounterGap)(nil),       // 16: steer.CounterGap
-	(*SpendPeriod)(nil),      // 17: steer.SpendPeriod
-	(*Account)(nil),          // 18: steer.Account
-	(*LedgerSnapshot)(nil),   // 19: steer.LedgerSnapshot
-	(*Settings)(nil),         // 20: steer.Settings
-	(*Freeze)(nil),           // 21: steer.Freeze
-	(*ArrivalSums)(nil),      // 22: steer.ArrivalSums
-	(*Schedule)(nil),         // 23: steer.Schedule
-	(*MeterReading)(nil),     // 24: steer.MeterReading
-	(*Slice)(nil),            // 25: steer.Slice
-	(*SettingsHistory)(nil),  // 26: steer.SettingsHistory
+	(*Pause)(nil),            // 11: steer.Pause
+	(*SilentFloors)(nil),     // 12: steer.SilentFloors
+	(*RecentPeak)(nil),       // 13: steer.RecentPeak
+	(*Estimate)(nil),         // 14: steer.Estimate
+	(*WindowSpend)(nil),      // 15: steer.WindowSpend
+	(*PopSpend)(nil),         // 16: steer.PopSpend
+	(*CounterGap)(nil),       // 17: steer.CounterGap
+	(*SpendPeriod)(nil),      // 18: steer.SpendPeriod
+	(*Account)(nil),          // 19: steer.Account
+	(*LedgerSnapshot)(nil),   // 20: steer.LedgerSnapshot
+	(*Settings)(nil),         // 21: steer.Settings
+	(*Freeze)(nil),           // 22: steer.Freeze
+	(*ArrivalSums)(nil),      // 23: steer.ArrivalSums
+	(*Schedule)(nil),         // 24: steer.Schedule
+	(*MeterReading)(nil),     // 25: steer.MeterReading
+	(*Slice)(nil),            // 26: steer.Slice
+	(*SettingsHistory)(nil),  // 27: steer.SettingsHistory
 }
 var file_ledger_proto_depIdxs = []int32{
-	20, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
+	21, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
 	2,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
 	3,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
 	4,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
 	1,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
-	21, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
+	22, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
 	7,  // 6: steer.Round.meter:type_name -> steer.MeterState
-	18, // 7: steer.Round.accounts:type_name -> steer.Account
-	22, // 8: steer.Round.arrivals:type_name -> steer.ArrivalSums
-	20, // 9: steer.Halt.settings:type_name -> steer.Settings
+	19, // 7: steer.Round.accounts:type_name -> steer.Account
+	23, // 8: steer.Round.arrivals:type_name -> steer.ArrivalSums
+	21, // 9: steer.Halt.settings:type_name -> steer.Settings
 	6,  // 10: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
-	23, // 11: steer.Receipt.liability:type_name -> steer.Schedule
-	11, // 12: steer.Receipt.silent:type_name -> steer.SilentFloors
+	24, // 11: steer.Receipt.liability:type_name -> steer.Schedule
+	12, // 12: steer.Receipt.silent:type_name -> steer.SilentFloors
 	7,  // 13: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
-	18, // 14: steer.RebuiltAccounts.accounts:type_name -> steer.Account
+	19, // 14: steer.RebuiltAccounts.accounts:type_name -> steer.Account
 	8,  // 15: steer.MeterState.pops:type_name -> steer.PopMeter
-	14, // 16: steer.MeterState.windows:type_name -> steer.WindowSpend
-	13, // 17: steer.MeterState.unattributed:type_name -> steer.Estimate
+	15, // 16: steer.MeterState.windows:type_name -> steer.WindowSpend
+	14, // 17: steer.MeterState.unattributed:type_name -> steer.Estimate
 	10, // 18: steer.MeterState.audience:type_name -> steer.AudienceEstimate
-	24, // 19: steer.PopMeter.reading:type_name -> steer.MeterReading
-	13, // 20: steer.PopMeter.charges:type_name -> steer.Estimate
-	24, // 21: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
+	25, // 19: steer.PopMeter.reading:type_name -> steer.MeterReading
+	14, // 20: steer.PopMeter.charges:type_name -> steer.Estimate
+	25, // 21: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
 	9,  // 22: steer.PopMeter.floors:type_name -> steer.Silence
 	9,  // 23: steer.PopMeter.manifests:type_name -> steer.Silence
-	11, // 24: steer.Silence.entries:type_name -> steer.SilentFloors
-	11, // 25: steer.AudienceEstimate.silent:type_name -> steer.SilentFloors
-	11, // 26: steer.AudienceEstimate.silent_manifests:type_name -> steer.SilentFloors
-	11, // 27: steer.AudienceEstimate.duplicate:type_name -> steer.SilentFloors
-	12, // 28: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
-	12, // 29: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
-	11, // 30: steer.AudienceEstimate.joiners:type_name -> steer.SilentFloors
-	12, // 31: steer.AudienceEstimate.idle_peak:type_name -> steer.RecentPeak
-	12, // 32: steer.AudienceEstimate.floor_peak:type_name -> steer.RecentPeak
-	12, // 33: steer.AudienceEstimate.gated_peak:type_name -> steer.RecentPeak
-	12, // 34: steer.AudienceEstimate.shown_peak:type_name -> steer.RecentPeak
-	12, // 35: steer.AudienceEstimate.member_peak:type_name -> steer.RecentPeak
-	12, // 36: steer.AudienceEstimate.member_weights:type_name -> steer.RecentPeak
-	15, // 37: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	16, // 38: steer.PopSpend.gaps:type_name -> steer.CounterGap
-	25, // 39: steer.Account.slice:type_name -> steer.Slice
-	23, // 40: steer.Account.liability:type_name -> steer.Schedule
-	26, // 41: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 42: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 43: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	17, // 44: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	18, // 45: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	22, // 46: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	12, // 24: steer.Silence.entries:type_name -> steer.SilentFloors
+	12, // 25: steer.AudienceEstimate.silent:type_name -> steer.SilentFloors
+	12, // 26: steer.AudienceEstimate.silent_manifests:type_name -> steer.SilentFloors
+	12, // 27: steer.AudienceEstimate.duplicate:type_name -> steer.SilentFloors
+	13, // 28: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
+	13, // 29: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
+	12, // 30: steer.AudienceEstimate.joiners:type_name -> steer.SilentFloors
+	13, // 31: steer.AudienceEstimate.idle_peak:type_name -> steer.RecentPeak
+	13, // 32: steer.AudienceEstimate.floor_peak:type_name -> steer.RecentPeak
+	13, // 33: steer.AudienceEstimate.gated_peak:type_name -> steer.RecentPeak
+	13, // 34: steer.AudienceEstimate.shown_peak:type_name -> steer.RecentPeak
+	13, // 35: steer.AudienceEstimate.member_peak:type_name -> steer.RecentPeak
+	13, // 36: steer.AudienceEstimate.member_weights:type_name -> steer.RecentPeak
+	11, // 37: steer.AudienceEstimate.pause:type_name -> steer.Pause
+	16, // 38: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	17, // 39: steer.PopSpend.gaps:type_name -> steer.CounterGap
+	26, // 40: steer.Account.slice:type_name -> steer.Slice
+	24, // 41: steer.Account.liability:type_name -> steer.Schedule
+	27, // 42: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 43: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 44: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	18, // 45: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	19, // 46: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	23, // 47: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2533,7 +2641,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

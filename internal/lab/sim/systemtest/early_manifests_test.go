@@ -1,7 +1,6 @@
 package systemtest
 
 import (
-	"fmt"
 	"testing"
 
 	"kiwara.example/steer/internal/config"
@@ -43,9 +42,5 @@ cluster: {edges: 2, shards: 1}
 	s.RunUntil(2 * second)
 	s.commitDeploymentEdit(func(d *config.Deployment) { d.Regions[0].ExpectedViewers = 0 })
 	result := s.requirePromises()
-	var violation error
-	if waitingShare := computeMean(result, 70, 80, getStallRatio); waitingShare > 0 {
-		violation = fmt.Errorf("%.0f%% of the viewers still wait at a bill of %.2f of the cap, expected none", 100*waitingShare, result.SpendRatio)
-	}
-	require.ExpectedFailure(t, "early_manifests_refuse_joiners", `still wait at a bill of 0\.`, violation)
+	require.InRange(t, "waiting share", computeMean(result, 70, 80, getStallRatio), 0, 0)
 }

@@ -277,3 +277,14 @@ func TestMembersThatChangeTheirEdgeCauseNoCut(t *testing.T) {
 		t.Errorf("the duplicates took the frozen groups from %.0f to %.0f kbit/s", before, after)
 	}
 }
+
+// The audience is constant, so its joiners only replace departures.
+func TestMembersJoinInAnOutageOfTheLedger(t *testing.T) {
+	t.Parallel()
+	world := newGroupScenario(scenario.PlayerShares{Standard: 1}, 0.6)
+	world.Duration, world.Warmup, world.Budget.Window = 5*time.Minute, 2*time.Minute, time.Hour
+	world.Audience.MeanSession, world.Conditions.SegmentSizeSigma = 10*time.Minute, 0
+	s := startSystem(t, world, engine.Options{})
+	s.scheduleFault(120*second, 0, (*cluster.Process).Kill, config.RoleLedger)
+	require.InRange(t, "refused joins", s.requirePromises().RefusedJoinRatio, 0, 0.005)
+}

@@ -1,7 +1,6 @@
 package systemtest
 
 import (
-	"fmt"
 	"testing"
 
 	"kiwara.example/steer/internal/lab/require"
@@ -9,7 +8,7 @@ import (
 	"kiwara.example/steer/internal/lab/sim/scenario"
 )
 
-// The meters are five sessions late. With a delay of 20 s, the same audience has 0.6% of its joins refused.
+// The meters are five sessions late.
 func TestShortSessionsJoinBehindLateMeters(t *testing.T) {
 	t.Parallel()
 	world, err := scenario.Parse("late-meters.yaml", []byte(`
@@ -22,10 +21,23 @@ budget: {window: 1h, cap_ratio: 0.3}
 cluster: {edges: 2, shards: 1}
 `))
 	require.NoError(t, err)
+	require.InRange(t, "refused joins", startSystem(t, world, engine.Options{}).requirePromises().RefusedJoinRatio, 0, 0.005)
+}
+
+// One provider's meters are prompt, and the others' three sessions late. Each fall of the former's spend may be a failover to the latter.
+func TestShortSessionsJoinBehindPromptAndLateMeters(t *testing.T) {
+	t.Parallel()
+	world, err := scenario.Parse("mixed-meters.yaml", []byte(`
+duration: 16m
+warmup: 0s
+conditions: {preset: field, disable_gates: true, integrations: [commercial, managed, commercial], segment_size_sigma: 0.37, player_shares: {module: 0.06, standard: 0.42, passive: 0.52}, meter_delay: 6m}
+topology: {regions: 1, isps_per_region: 2}
+audience: {peak_viewers: 200, mean_session: 2m, curve: [{at: 0s, fraction: 0.1}, {at: 1m, fraction: 1}]}
+budget: {window: 15m, cap_ratio: 0.35}
+cluster: {edges: 2, shards: 1}
+`))
+	require.NoError(t, err)
 	result := startSystem(t, world, engine.Options{}).requirePromises()
-	var violation error
-	if result.RefusedJoinRatio > 0.02 {
-		violation = fmt.Errorf("%.1f%% of the joins are refused, expected at most 2%%", 100*result.RefusedJoinRatio)
-	}
-	require.ExpectedFailure(t, "late_meters_lock_out_short_sessions", `of the joins are refused`, violation)
+	require.InRange(t, "refused joins", result.RefusedJoinRatio, 0, 0.02)
+	require.InRange(t, "bill / cap", result.SpendRatio, 0.6, 1)
 }

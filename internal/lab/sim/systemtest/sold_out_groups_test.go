@@ -1,11 +1,9 @@
 package systemtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"kiwara.example/steer/internal/lab/checker"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/scenario"
@@ -32,14 +30,12 @@ func TestSoldOutGroupsStayWithinTheCapAfterAPause(t *testing.T) {
 	t.Parallel()
 	s := newSoldOutScenario()
 	s.Conditions.MeterDelay = 2 * time.Second
-	result, err := startSystem(t, s, engine.Options{}).oracle.Finish()
-	require.NoError(t, err)
-	if result.Violations.Sum() > result.Violations[checker.Budget] {
-		t.Errorf("expected no violation of another promise than the budget:\n%s", result.FormatSummary())
-	}
-	var violation error
-	if result.SpendRatio > 1 {
-		violation = fmt.Errorf("the bill is %.2f of the cap", result.SpendRatio)
-	}
-	require.ExpectedFailure(t, "groups_at_the_lowest_rung", `the bill is 1\.`, violation)
+	require.InRange(t, "bill / cap", startSystem(t, s, engine.Options{}).requirePromises().SpendRatio, 0.7, 1)
+}
+
+func TestSoldOutGroupsStayWithinTheCapInARunOfLargeSegments(t *testing.T) {
+	t.Parallel()
+	s := newSoldOutScenario()
+	s.Conditions.MeterDelay, s.Events = 2*time.Second, nil
+	require.InRange(t, "bill / cap", startSystem(t, s, engine.Options{}).requirePromises().SpendRatio, 0.7, 1)
 }
