@@ -23,7 +23,7 @@ While admission is slow it makes no planned move to the PoP, and other arrivals 
 |---|---|---|---|
 | None | 10.1, 10.1 | 82, 82 | Never |
 | 90% | 19.5, 7.8 | 327, 198 | Never |
-| All | 33.5, 10.9 | 656, 291 | Before: most of the time. After: never. |
+| All | 33.5, 10.9 | 656, 291 | Before, and not after |
 
 The pause of planned moves alone gave 5.1 moves and 652 ppm with all checks lost. The stalls are the joiners', and fall only with the preference.
 
