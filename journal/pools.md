@@ -48,7 +48,17 @@ with 30 edges, each one's stock of a PoP's `headroom_kbps` is less than one arri
 Of the modules' downloads at the middle rungs, 84% were within 14 s of an arrival.
 
 In the simulator, with 500 viewers, joiners get 653 kbit/s from 30 edges and 1,918 from 3. A minimum stock of one top rung for each local edge, in `computeShare`, gives 2,906.
-It is not adopted, because the edges can then hold all of a small headroom, and dead ones take it along, which [a site's loss](site-in-outage.md) may not tolerate; that was not measured. The alternative is to let an arrival buy the rest of its ceiling with later tokens.
+It is not adopted, because the edges can then hold all of a small headroom, and dead ones take it along, which [a site's loss](site-in-outage.md) may not tolerate. The alternative is to let an arrival buy the rest of its ceiling with later tokens.
+
+We later measured that stock, and one that is also limited to an equal share. Stalls are in ppm, as means of eight seeds of `scenarios/bench/direct.yaml` for 90 s, with 1,000 viewers and 30 edges.
+
+| Minimum stock | Joiners' kbit/s in the test | Mean kbit/s | Stalls: no fault | A dead PoP | That and ten dead edges |
+|---|---|---|---|---|---|
+| As it is | 632 | 3,845 | 94 | 277 | 390 |
+| One top rung, up to an equal share | 1,082 | 3,860 | 103 | 297 | 388 |
+| One top rung | Passes | 3,872 | 152 | 330 | 395 |
+
+The one that passes gains 0.7% of the bitrate for 60% more stalls, so neither was kept.
 
 ## 2,500 members
 

@@ -27,6 +27,9 @@ While admission is slow it makes no planned move to the PoP, and other arrivals 
 
 The pause of planned moves alone gave 5.1 moves and 652 ppm with all checks lost. The stalls are the joiners', and fall only with the preference.
 
+On real processes, stopping one pop-agent for 300 ms in each 305 changed nothing, since its standby took over. With all three stopped for about 600 ms at a time, 20,000 viewers moved 21.9 times an hour before and 19.0 after,
+and stalled for 149 and 85 ppm. With 330 ms it was 22.9 and 21.1, and 128 and 83 ppm. Without the fault it was 16.4, and 85 ppm. Each is one run of 70 s on a busy machine, so the tripling was reproduced only in simulation.
+
 **Cost.** With all checks lost, 1.2% of the bytes were on premium paths, against none without the fault. The status has no finding for a gate that only holds arrivals; the gate logs a pop-agent that times out.
 If a PoP has no other viewers at an edge, held arrivals still count as failing requests there, since nothing tells them from a dead PoP.
 
