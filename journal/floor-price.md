@@ -25,3 +25,5 @@ Only seats cost more: at prices that differ by 25%, a cap that pays for nothing 
 
 A costlier standard PoP raises every floor of its regions, so the ledger refuses to add one that the cap cannot pay for. That first showed as a failing test of the dashboard, whose added provider cost five times the others (092a013c).
 A premium PoP is still bought at the move, which is the known issue `premium_evacuation_waits_for_seats`.
+An edge that always requests four times its floors as seats ends that wait in the test, where 34 viewers wait. But killed edges strand those seats: `TestRepeatedEdgeKillsDoNotStarveTheCeilings` spends 0.90 to 0.91 of the cap,
+not 0.92 to 0.95, and its lowest bitrate falls from 636 to 501 kbit/s. It was not kept.

@@ -58,7 +58,7 @@ Passive players that stay, and ones that leave as fast as the others, send the s
 
 A departure rate that the ledger learns from the meters would help only after the meter's first delay.
 
-## Second tabs: not fixed
+## Second tabs
 
 Every viewer opens a second tab after a quarter of the window. Cells are bill / cap in windows of 2, 10 and 60 minutes.
 
@@ -69,4 +69,4 @@ Every viewer opens a second tab after a quarter of the window. Cells are bill / 
 | 1.5 | 1.30, 1.29, 1.27 | 1.41, 1.46, 1.49 |
 
 No faster reaction of the ledger helps. In the test, 44% of the cap is billed when the tabs open, and the two floors cost another 69%. Reserving a second floor for each viewer would halve the audience that a cap admits.
-What remains is for a gate to refuse a tab that has no seat. It serves a valid token its floor without asking an edge, so that a failover works while no edge answers. That change of the gates' protocol was not built.
+What remains is for a gate to refuse a tab that has no seat. It serves a valid token its floor without asking an edge, so that a failover works while no edge answers. That was [built later](bugs/second-tabs-take-no-seat.md).

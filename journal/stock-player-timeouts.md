@@ -44,3 +44,8 @@ The default scenario was not run again. With total timeouts of 4 s, and the modu
 One of five runs of `TestModuleFollowsTheCeilingOnVariedPages` on two cores showed it. The module had abandoned a segment whose initialization segment was still loading. When that arrived, hls.js aborted
 the next fragment, and then waited forever for the rest of a chunk that its worker was parsing. The module now aborts the initialization segment too. Three attempts to reproduce it failed: the abort must fall within the parsing.
 With that order forced, three players of three stalled without the fix, and none with it. The single wait of 414 ms of dash.js in that test did not recur in six runs.
+
+## One failed start of Shaka Player
+
+`TestStockPlayersLeaveAHungOriginAfterTheProgressTimeout` failed once in ten runs. Its logs show a 404 for `shaka-player.compiled.js` in both Shaka pages, so no failover was tried.
+That checkout's `web/node_modules` was a link to another checkout's, where `npm ci` probably replaced the files at that moment. Ten runs with a directory of its own passed.

@@ -41,22 +41,25 @@ func TestRestartOfAllNodesKeepsAFrozenCeiling(t *testing.T) {
 		require.NoError(t, playAcrossRestarts(edgeIndex, 0, 0))
 		require.NoError(t, playAcrossRestarts(edgeIndex, 0, 0, 0, 0))
 	}
-	require.ExpectedFailure(t, "full-restart-lowers-ceilings", `is 365 kbit/s`, playAcrossRestarts(0, clock.Hour))
+	require.NoError(t, playAcrossRestarts(0, clock.Hour))
 }
 
 func TestRestartOfAllNodesOnEmptyDisksKeepsAFrozenCeiling(t *testing.T) {
-	v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), player.Module, raiseBlockers["freeze"])
-	for _, e := range v.edges {
-		emptyEnv, _ := roletest.NewEnvironment(e.env.Self, e.env.Incarnation)
-		e.env.FileSystem = emptyEnv.FileSystem
+	playAcrossRestart := func(kind player.Kind) error {
+		v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), kind, raiseBlockers["freeze"])
+		for _, e := range v.edges {
+			emptyEnv, _ := roletest.NewEnvironment(e.env.Self, e.env.Incarnation)
+			e.env.FileSystem = emptyEnv.FileSystem
+		}
+		v.restartFrozenEdges(0)
+		v.advance(100)
+		if kbps := v.play(0, 10); kbps != 2000 {
+			return fmt.Errorf("the ceiling is %d kbit/s, expected 2000", kbps)
+		}
+		return nil
 	}
-	v.restartFrozenEdges(0)
-	v.advance(100)
-	var violation error
-	if kbps := v.play(0, 10); kbps != 2000 {
-		violation = fmt.Errorf("the ceiling is %d kbit/s, expected 2000", kbps)
-	}
-	require.ExpectedFailure(t, "full-restart-lowers-ceilings", `is 365 kbit/s`, violation)
+	require.NoError(t, playAcrossRestart(player.Module))
+	require.ExpectedFailure(t, "unknown-clock-lowers-advice", `is 365 kbit/s`, playAcrossRestart(player.Standard))
 }
 
 func TestClocksFileOfAnotherClockOrBeyondTheProofLifetimeProvesNothing(t *testing.T) {

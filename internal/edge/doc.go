@@ -51,8 +51,9 @@
 // # Dating a report
 //
 // A report's echo names the clock of the edge that issued it. If no link has recently proven that clock, the edge drops
-// the measurement and counts the ceiling as expired. A starting edge therefore leaves requests waiting, for at most 2
-// s, until a pop-agent and a peer have told it which clocks they know.
+// the measurement and counts the grant as unpaid. A starting edge therefore leaves requests waiting, for at most 2
+// s, until a pop-agent and a peer have told it which clocks they know. The ceiling that such a session holds follows from
+// whatever enforces it: a module reports the age of its grant, and a gate the time that is left of it.
 //
 // Every summary and price names the oldest measurement behind it, and a batch names the oldest of those. An edge uses a
 // lease as fresh for 14 s from that time, which leaves 1 s of the promised 15 s for clock offsets.

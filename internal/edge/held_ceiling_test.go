@@ -347,3 +347,16 @@ func TestFailoverToAPremiumGateIsPaidOnlyWhileTheCostMayRise(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedLossesOfRepliesLowerAHeldCeilingByOneRung(t *testing.T) {
+	for name, block := range raiseBlockers {
+		v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), player.Module, block)
+		for round := range 10 {
+			v.advance(8 * clock.Second)
+			if kbps := v.play(round%2, 6); kbps != 1100 {
+				t.Errorf("%s: the ceiling is %d kbit/s after %d gaps of 10 s, expected 1100", name, kbps, round+1)
+				break
+			}
+		}
+	}
+}

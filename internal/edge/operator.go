@@ -22,7 +22,7 @@ func (e *Edge) ConfirmOrders() { e.isAwaitingOrders = false }
 // needsGuard reports whether the edge directs the session at all. An unsteered session that chose its own path and
 // holds no ceiling is only charged. Any other stays within the credit and the tokens, even if it is unsteered.
 func needsGuard(s *session, report *player.Report) bool {
-	return s.playback.isSteered || report.Path == topology.NoPop || report.Held.Kbps != 0
+	return s.playback.isSteered || report.Path == topology.NoPop || report.Held.Kbps != 0 || report.IsNewTab
 }
 
 // overrule applies the freeze, the steering mode, the overrides and the session's own limit to proposal.

@@ -59,7 +59,7 @@ func (e *exchange) claimArrival() arrivalStatus {
 	state := e.lockState()
 	defer e.unlockState()
 	now := time.Now()
-	isActive := now.Sub(state.LastDownloadAt) <= IdleTimeout
+	isActive := now.Sub(state.LastDownloadAt) <= IdleTimeout && state.Grant.Flags&AwaitsSeat == 0
 	// A paused player goes on reloading its playlist, which is no arrival while its floor is reserved, and does not exempt
 	// its next download from admission.
 	isPaused := now.Sub(state.LastRequestAt) <= IdleTimeout && (state.hasFloor(now) || state.SignedGrant == "")

@@ -61,6 +61,8 @@
 //     renewal, and needs fresh telemetry and a confirmed budget. If an override excludes that PoP and the player still
 //     uses its own healthy one, the reply keeps it on the latter. If an nginx PoP advertises headroom_kbps, an
 //     arrival's ceiling does not rise for 10 s.
+//   - A token plays at two gates at once: An edge sees that in their renewals, and the second gate's player needs a seat
+//     of its own. Without one, its downloads wait like arrivals, until there is one or the first player has left.
 //   - A file grows between the Worker's HEAD and its download, beyond what was charged: 502. Let the packager rename
 //     complete files, or use chunked transfer.
 //   - A substitute has not been published: The request waits up to 2 s, and then gets the next higher rendition.

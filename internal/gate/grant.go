@@ -24,7 +24,8 @@ const (
 	RenewedByPlayer = 1 << iota
 	// ForbidsRaise marks a grant that can extend or lower the session's present ceiling, but not raise it.
 	ForbidsRaise
-	// AwaitsPayment marks the grant for a PoP that costs more than the session has paid for. It admits no arrival.
+	// AwaitsPayment marks the grant for a PoP that costs more than the session has paid for, or for a player without a seat. It
+	// admits no arrival.
 	AwaitsPayment
 	// EnforcedByPlayer marks the grant of a player that keeps to its ceiling itself.
 	EnforcedByPlayer
@@ -32,6 +33,8 @@ const (
 	CutWithoutReport
 	// Unsteered marks the grant of a session that steering.mode does not steer.
 	Unsteered
+	// AwaitsSeat comes with AwaitsPayment if the session's only seat is in use at another PoP. It makes each download an arrival.
+	AwaitsSeat
 )
 
 var encoding = base64.RawURLEncoding

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/url"
+	"strconv"
 	"time"
 )
 
@@ -180,11 +181,22 @@ func (e *exchange) renewGrant(ctx context.Context) {
 	}
 }
 
+// formatHeldSteps returns the grant's ceiling, and the time that is left of it and of the reduced step. An edge needs those if it
+// does not know the clock of the grant's issuer.
+func (e *exchange) formatHeldSteps() string {
+	state := e.copyState()
+	formatRemaining := func(index int) string {
+		return strconv.FormatInt(max(0, time.Until(state.getStepEnd(index)).Milliseconds()), 10)
+	}
+	return strconv.FormatInt(state.Grant.Steps[0].CeilingKbps, 10) + "," + formatRemaining(0) + "," + formatRemaining(1)
+}
+
 // fetchGrant gets the session's grant from an edge.
 func (e *exchange) fetchGrant(ctx context.Context, reason renewalReason) error {
 	query := url.Values{}
 	if reason != noRenewal {
 		query.Set("renew", string(reason))
+		query.Set("held", e.formatHeldSteps())
 	}
 	sentAt := time.Now()
 	grant, text, err := e.requestGrant(ctx, query)

@@ -157,3 +157,76 @@ func TestCutReachesAGateWithoutPushesInTime(t *testing.T) {
 		}
 	}
 }
+
+// seatlessEdge is a platform whose edge refuses the session a seat until hasSeat is set.
+type seatlessEdge struct {
+	*fixture
+	hasSeat bool
+}
+
+func (e *seatlessEdge) RequestGrant(ctx context.Context, query string) (string, error) {
+	signedGrant, err := e.fixture.RequestGrant(ctx, query)
+	if e.hasSeat {
+		return signedGrant, err
+	}
+	grant := e.buildGrant(0)
+	grant.Flags = AwaitsPayment | AwaitsSeat
+	return e.signGrant(grant), err
+}
+
+func TestPlayerWithoutASeatIsRefusedUntilItHasOne(t *testing.T) {
+	for _, isSelfRun := range []bool{false, true} {
+		runGate(t, true, func(f *fixture) {
+			f.gate.IsSelfRun = isSelfRun
+			edge := &seatlessEdge{fixture: f}
+			isServed := func() bool {
+				defer synctest.Wait()
+				time.Sleep(2 * time.Second)
+				return f.gate.Serve(f.t.Context(), edge, f.session, Request{Path: "/s/" + testToken + "/live/300/1.m4s"}).MediaURI != ""
+			}
+			f.play(1)
+			for range RenewalInterval/(2*time.Second) + 1 {
+				if !isServed() {
+					break
+				}
+			}
+			f.expectEqual("service after the renewal", isServed(), false)
+			pushed := f.buildGrant(10_000)
+			f.session.AcceptPush(pushed, f.signGrant(pushed), time.Now())
+			f.expectEqual("service after a push that answers a log line", isServed(), false)
+			f.grantErr = errUnreachable
+			f.expectEqual("service while no edge answers", isServed(), false)
+			f.grantErr, edge.hasSeat = nil, true
+			f.expectEqual("service with a seat", isServed(), true)
+		})
+	}
+}
+
+// restartedEdge is a platform whose edge cannot date the session's grant.
+type restartedEdge struct {
+	*fixture
+	held string
+}
+
+func (e *restartedEdge) RequestGrant(_ context.Context, query string) (string, error) {
+	parameters, err := url.ParseQuery(query)
+	e.held = parameters.Get("held")
+	grant := e.buildGrant(0)
+	grant.IssuedAtMs, grant.Steps[1] = 0, Step{}
+	return e.signGrant(grant), err
+}
+
+func TestRenewalStatesTheHeldStepsAndKeepsThemWithoutANewGrant(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		f.play(3)
+		f.pushCeiling(2)
+		edge := &restartedEdge{fixture: f}
+		var kbps int64
+		for range 17 {
+			time.Sleep(2 * time.Second)
+			kbps = f.gate.Serve(f.t.Context(), edge, f.session, Request{Path: "/s/" + testToken + "/live/1500/1.m4s"}).Kbps
+			synctest.Wait()
+		}
+		f.expectEqual("held steps and bitrate", []any{edge.held, kbps}, []any{"1500,0,100000", 700})
+	})
+}

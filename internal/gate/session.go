@@ -151,7 +151,8 @@ func (s *Session) acceptCarried(grant Grant, text string) {
 
 // acceptUnasked postpones the gate's own renewal while the player renews its grant itself.
 func (s *sessionState) acceptUnasked(grant Grant, text string, signedAt time.Time) (isAccepted bool) {
-	if !s.acceptGrant(grant, text, signedAt) {
+	// An edge answers this PoP's own log lines with grants of the session's first player, whose seat is in use elsewhere.
+	if s.Grant.Flags&AwaitsSeat != 0 && grant.Flags&RenewedByPlayer == 0 || !s.acceptGrant(grant, text, signedAt) {
 		return false
 	}
 	if grant.Flags&RenewedByPlayer != 0 {

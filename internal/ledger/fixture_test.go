@@ -71,6 +71,7 @@ func (w *world) addSecondTabs() {
 		tab := *v
 		tab.id += 1000
 		tab.path = 1 - v.path
+		tab.held, tab.openedAt = player.Grant{Clock: v.held.Clock}, w.now
 		tab.ceiling.CeilingUntil = 0
 		tab.ceiling.ReducedUntil = 0
 		tab.bucket = player.NewTokenBucket(w.now, v.getChannel(w))

@@ -106,16 +106,21 @@ func TestSecondTabsStayWithinAPacedCap(t *testing.T) {
 
 // The same cap, of which the edges take all that they can before the tabs open.
 func TestSecondTabsStayWithinATightCap(t *testing.T) {
-	options := newFieldOptions(2*time.Minute, 1600)
-	options.viewerCount, options.kinds = 100, []player.Kind{player.Standard}
-	w := newWorld(t, options)
-	w.propose, w.sizeFactor = w.demandTopRung, peakRatio
-	w.runUntil(30)
-	requireWithin(t, "playing viewers", float64(w.countPlaying()), 100, 100)
-	w.addSecondTabs()
-	w.runUntil(120)
-	requireWithin(t, "spend ratio", w.computeSpendRatio(0), 0.9, 1.3)
-	require.ExpectedFailure(t, "second_tabs_take_no_seat", `spend ratio is 1\.`, checkRange("spend ratio", w.computeSpendRatio(0), 0, 1))
+	computeRatio := func(window time.Duration) float64 {
+		options := newFieldOptions(window, 1600)
+		options.viewerCount, options.kinds = 100, []player.Kind{player.Standard}
+		w := newWorld(t, options)
+		w.propose, w.sizeFactor = w.demandTopRung, peakRatio
+		w.runUntil(window.Seconds() / 4)
+		requireWithin(t, "playing viewers", float64(w.countPlaying()), 100, 100)
+		w.addSecondTabs()
+		w.runUntil(window.Seconds())
+		return w.computeSpendRatio(0)
+	}
+	requireWithin(t, "spend ratio of 10 minutes", computeRatio(10*time.Minute), 0.9, 1)
+	ratio := computeRatio(2 * time.Minute)
+	requireWithin(t, "spend ratio of 2 minutes", ratio, 0.9, 1.05)
+	require.ExpectedFailure(t, "second_tabs_are_stopped_late", `spend ratio is 1\.`, checkRange("spend ratio", ratio, 0, 1))
 }
 
 // Without the faults, the bitrate stays above 1,300 kbit/s. With the faults and a meter at each PoP, it stays above 1,400.

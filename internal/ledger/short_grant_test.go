@@ -14,12 +14,11 @@ import (
 func TestHeldCeilingsFallByOneRungWhileCreditIsShort(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkHeldCeilings(t, true))
-	// An edge without the ledger raises no ceiling either, but its sessions are not stale.
 	require.ExpectedFailure(t, "grant-without-a-reduced-step", `two rungs or more is [1-9]`, checkHeldCeilings(t, false))
 }
 
-// checkHeldCeilings returns an error if a ceiling that cannot rise falls to the floor. isStale is that of spendlimit.Proposal.
-func checkHeldCeilings(t *testing.T, isStale bool) error {
+// checkHeldCeilings returns an error if a ceiling that cannot rise falls to the floor. Unless isRenewed is set, its players reach no edge.
+func checkHeldCeilings(t *testing.T, isRenewed bool) error {
 	const heldCount = 50
 	options := newFieldOptions(3*time.Minute, 1800)
 	options.kinds = []player.Kind{player.Module}
@@ -29,7 +28,7 @@ func checkHeldCeilings(t *testing.T, isStale bool) error {
 	w.propose = func(v *viewer) (topology.PopID, int) {
 		path, rung := w.followTarget(v)
 		if v.id <= heldCount && v.path != topology.NoPop {
-			rung, v.isStale = getRung(v), isStale
+			rung, v.isStale, v.reachesNoEdge = getRung(v), true, !isRenewed
 		} else if v.id%4 == 0 {
 			path = roletest.PremiumPop
 		}

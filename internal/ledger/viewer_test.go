@@ -60,7 +60,12 @@ type viewer struct {
 	pollsWhilePaused, reportsPause bool
 	// isStale means that the cohort has no fresh telemetry.
 	isStale bool
+	// openedAt is the start of a second tab until its first grant, and otherwise 0.
+	openedAt clock.Millis
 }
+
+// tabDetectionLength is the time for which a gate serves a tab without a seat: two renewals, and one that follows the fork.
+const tabDetectionLength = 38 * clock.Second
 
 func (v *viewer) getChannel(w *world) *topology.Channel { return &w.model.Topology.Channels[v.channel] }
 
@@ -76,6 +81,7 @@ func (v *viewer) buildReport(now, segment clock.Millis) player.Report {
 	report.Channel = v.channel
 	report.MaxKbps = v.maxKbps
 	report.Issuer = v.held.Clock
+	report.IsNewTab = v.openedAt != 0
 	if v.pollsWhilePaused && v.reportsPause {
 		report.IsPaused = true
 	}
@@ -106,7 +112,7 @@ func (v *viewer) takeDirective(w *world, directive player.Directive) {
 		v.ceiling.CeilingUntil += w.now - directive.IssuedAt
 		v.ceiling.ReducedUntil += w.now - directive.IssuedAt
 		v.ceiling.IdleUntil += w.now - directive.IssuedAt
-		v.isResuming = false
+		v.isResuming, v.openedAt = false, 0
 	}
 	if directive.MoveTo != topology.NoPop {
 		if v.path == topology.NoPop || v.kind != player.Module {
@@ -140,6 +146,9 @@ func (v *viewer) isLockedOut(w *world) bool {
 // advance plays and downloads for one step, and returns the bytes that the viewer's PoP sent.
 func (v *viewer) advance(w *world) (byteCount int64) {
 	if v.path == topology.NoPop || v.isPaused || v.pollsWhilePaused || v.isResuming && v.isLockedOut(w) {
+		return 0
+	}
+	if v.openedAt != 0 && v.isBounded(w) && w.now >= v.openedAt+tabDetectionLength {
 		return 0
 	}
 	v.isResuming = false

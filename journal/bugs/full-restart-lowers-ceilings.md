@@ -16,8 +16,24 @@ without fresh data, which is worse.
 
 **Rejected.** The boot's identifier. Without it, a false proof needs a clock that is slow by the time between two boots, to within 250 ms.
 
-**Open:** `full-restart-lowers-ceilings`, after a reboot of every machine or the loss of every edge's disk. Only the time of day then links the two runs. An outage of 5 s and one of 5 minutes with a
-clock that is set back give the edge the same input, and in the second the players have already stepped down. The upgrade from a8c4d8d has no such file either.
 Two full restarts with no poll between them needed [another fix](repeated-restarts-lower-ceilings.md).
 
-**Tests.** `TestRestartOfAllNodesKeepsAFrozenCeiling`, `TestRestartOfAllNodesWithoutTelemetryKeepsTheCeilings`, `TestClocksFileOfAnotherClockOrBeyondTheProofLifetimeProvesNothing`.
+## After a reboot, on empty disks, or at an edge that missed its peer's start
+
+Only the time of day then links the two runs, and an outage of 5 s looks like one of 5 minutes with a clock that is set back. But whatever enforces a ceiling counts its steps on a clock of its own.
+
+**Fix.** A module already reports the age of its last reply, and now does so in a socket's first report too. The edge subtracts that from the grant's lifetime, both of whose ends are on the issuer's clock.
+A gate states its ceiling and the time that is left of it with each renewal. Until then, an edge that may raise nothing sends the gate no grant, and the gate keeps its own.
+
+Such a grant tells only the rung that is held. It dates no measurement, counts as unpaid, and is never signed for a gate, so its renewal is paid in full.
+
+**Cost.** A player that polls behind a gate can lose one rung, since its gate renews up to 30 s later.
+
+**Result.** On real processes with real gates, in a freeze, all edges, pop-agents and controllers were killed and the clocks files deleted. After 160 s, all 60 players had fallen from 6,000 to 365 kbit/s. Now 38 keep their ceiling, and 22 lose one rung.
+
+**Rejected.** The same for packed reports, whose elapsed time ends at the measurement and not at the request.
+
+**Open:** `unknown-clock-lowers-advice`. A player with neither the module nor a gate reports no age, and nothing enforces its ceiling.
+
+**Tests.** `TestRestartOfAllNodesKeepsAFrozenCeiling`, `TestRestartOfAllNodesWithoutTelemetryKeepsTheCeilings`, `TestClocksFileOfAnotherClockOrBeyondTheProofLifetimeProvesNothing`,
+`TestModuleKeepsTheStepThatItHasReachedAcrossAReboot`, `TestGateKeepsTheStepThatItHasReachedAcrossAReboot`, `TestFrozenCeilingSurvivesAnEdgeThatMissedItsPeersStart`, `TestGateKeepsItsOwnStepsIfTheEdgeCannotVouchForThem`.

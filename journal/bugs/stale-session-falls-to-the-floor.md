@@ -7,6 +7,6 @@ and without telemetry the rung that the throttle funds is a forbidden raise.
 
 **Fix.** Such a session takes the funded rung while its grant still has the shortest lifetime of a ceiling left. The real run was not repeated.
 
-**Not changed.** A fresh session without the ledger may not rise either, and can fall in the same way. That stays open as `grant-without-a-reduced-step`. The likely fix is to set `IsStale` whenever no ceiling may rise, which was not measured against the outages of the ledger.
+A fresh session without the ledger may not rise either, and fell in the same way. `IsStale` is now set whenever no ceiling may rise.
 
 **Test.** `TestThrottleTakesAHeldCeilingWithoutAReducedStepToTheFundedRung`: 730 kbit/s, where it was 365. In `TestHeldCeilingsFallByOneRungWhileCreditIsShort`, 39 falls to the floor became 0.

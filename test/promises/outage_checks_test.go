@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"kiwara.example/steer/internal/admin"
+	"kiwara.example/steer/internal/base/sliceutil"
 )
 
 // budgetSample is the budget of one status whose figures were current. AsOfMs is the time of its oldest data.
@@ -176,14 +177,24 @@ func checkUnconfirmed(r *record) (v verdict) {
 }
 
 // checkHolds requires that the ceiling of a module that plays on falls by at most one rung in each of r.Holds. Ceilings
-// alternate between adjacent rungs, so the reference is the lowest of the referenceMs before the period.
+// alternate between adjacent rungs, so the reference is the lowest of the referenceMs before the period. A session that is moved
+// before period.ConfirmedUntilMs takes the last decision for its new PoP, which most sessions there have by then.
 func checkHolds(r *record) (v verdict) {
 	const referenceMs = 10_000
 	for _, p := range r.Holds {
 		references, lowest, isExempt := map[uint64]int{}, map[uint64]int{}, map[uint64]bool{}
+		moves, rungCounts := map[uint64]exchange{}, map[int][]int{}
 		replaySessions(r, func(before playerState, e exchange) {
 			if e.TakenMs < p.StartMs-referenceMs || before.sinceMs > p.EndMs {
 				return
+			}
+			if e.TakenMs > p.StartMs && e.SentMs < p.ConfirmedUntilMs && e.Ceiling.Rung != noRung {
+				if e.MoveTo != noPop && e.MoveTo != before.path {
+					moves[e.Session] = e
+				} else {
+					rungCounts[before.path] = sliceutil.Extend(rungCounts[before.path], len(ladderKbps))
+					rungCounts[before.path][e.Ceiling.Rung]++
+				}
 			}
 			if before.path == noPop || before.hasUnknownLifetime || (e.IsResuming || e.IsFallback) && e.TakenMs <= p.EndMs {
 				isExempt[e.Session] = true
@@ -203,6 +214,12 @@ func checkHolds(r *record) (v verdict) {
 				lowerTo(lowest, p.EndMs)
 			}
 		})
+		for session, move := range moves {
+			if reference, isKnown := references[session]; isKnown && rungCounts[move.MoveTo] != nil {
+				counts := rungCounts[move.MoveTo]
+				references[session] = min(reference, max(move.Ceiling.Rung, slices.Index(counts, slices.Max(counts))))
+			}
+		}
 		fallCounts := map[int]int{}
 		var sessionCount int
 		for _, session := range slices.Sorted(maps.Keys(references)) {

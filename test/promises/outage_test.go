@@ -24,6 +24,8 @@ func skipUnlessLong(t *testing.T) {
 type period struct {
 	Name           string
 	StartMs, EndMs int64
+	// ConfirmedUntilMs is 0, or the time until which the edges still act on fresh data and a confirmed budget.
+	ConfirmedUntilMs int64
 }
 
 func (r *run) sleepUntil(ctx context.Context, timeMs int64) {
@@ -144,6 +146,11 @@ func TestCeilingsHoldWithoutTelemetryQuorumOrLedger(t *testing.T) {
 		sleepFor(ctx, 25_000)
 		r.isolateLedgers(func() {
 			r.recordPeriod("isolated ledgers", func() { sleepFor(ctx, 45_000) }, &w.record.Holds, &w.record.Unconfirmed)
+		})
+		w.update(func() {
+			for index := 1; index < len(w.record.Holds); index++ {
+				w.record.Holds[index].ConfirmedUntilMs = w.record.Holds[index].StartMs + 5000
+			}
 		})
 	}})
 	runChecks(t, r, "arrivals", "durability", "fencing", "freshness", "gates", "holds", "overrides")

@@ -333,7 +333,7 @@ func (r *run) stopControllersAndLedgers(growAudience func()) {
 		w.update(func() {
 			w.record.OutageStartMs = startMs
 			w.record.OutageEndMs = w.getTimeMs()
-			w.record.Unconfirmed = append(w.record.Unconfirmed, period{"no controllers and ledgers", startMs, w.getTimeMs()})
+			w.record.Unconfirmed = append(w.record.Unconfirmed, period{Name: "no controllers and ledgers", StartMs: startMs, EndMs: w.getTimeMs()})
 		})
 	})
 }

@@ -195,7 +195,7 @@ export class EdgeConnection {
   /** @param {boolean} [isReportWaiting] A report is due, and becomes a poll at once if the socket fails. */
   #openSocket(isReportWaiting = false) {
     try {
-      this.#socket = new EdgeSocket([this.#url, this.#formatTokenParameter()].filter(Boolean).join('&'), {
+      this.#socket = new EdgeSocket([this.#url, this.#formatTokenParameter()].filter(Boolean).join('&'), this.#takenAt, {
         onOpen: () => {
           isReportWaiting = false;
           this.#reportAt = 0;

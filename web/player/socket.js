@@ -38,7 +38,7 @@ export class EdgeSocket {
   #sendTimes = new Map();
   #reportNumber = 0;
   #sequence = 0;
-  #takenAt = 0;
+  #takenAt;
   #receiveTimer = 0;
   /** Runs while a report of trouble awaits a directive, and is 0 otherwise. */
   #replyTimer = 0;
@@ -49,9 +49,11 @@ export class EdgeSocket {
 
   /**
    * @param {string} steeringUrl The newest RELOAD-URI, with the playback token.
+   * @param {number} takenAt The time at which the player took the reply of that URI, or Infinity.
    * @param {SocketListener} listener
    */
-  constructor(steeringUrl, listener) {
+  constructor(steeringUrl, takenAt, listener) {
+    this.#takenAt = takenAt;
     this.#listener = listener;
     this.#socket = new WebSocket(steeringUrl.replace(/^http/, 'ws').replace('/v1/steer?', '/v1/socket?'));
     this.#socket.onopen = listener.onOpen;
@@ -78,7 +80,7 @@ export class EdgeSocket {
     if (this.#deferred) {
       return;
     }
-    const elapsedMs = this.#sequence > 0 ? Math.floor(now - this.#takenAt) : 0;
+    const elapsedMs = Math.max(Math.floor(now - this.#takenAt), 0);
     const ceilingKey = this.#sequence > 0 ? '' : `,com.kiwara-cl="${ceilingKbps}"`;
     this.#reportNumber++;
     this.#sendTimes.set(this.#reportNumber, now);

@@ -266,6 +266,9 @@ export class Steering {
       this.#answeredAt = this.#movedAt;
       this.pathway = this.#selectPathway(directive);
     }
+    if (directive['X-AWAITS-SEAT'] && this.#state === 'active') {
+      this.#endAdmission('resuming');
+    }
     if (this.#mode === 'shadow' && this.#state === 'resuming' && this.#fallbacks.length > 0 && performance.now() < this.grant.idleUntil) {
       this.#arriveUnasked(performance.now(), this.pathway || this.#fallbacks[0]);
     } else {

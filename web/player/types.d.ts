@@ -77,6 +77,7 @@ export interface Directive {
   'X-BUCKET-MS': number;
   'X-OVERHEAD'?: {kbps: number; until_ms: number};
   'X-ADMITTED'?: boolean;
+  'X-AWAITS-SEAT'?: boolean;
   'X-FALLBACKS'?: string[];
   'X-PREVIOUS'?: string;
   'X-MODE'?: 'undirected' | 'shadow';

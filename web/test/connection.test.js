@@ -41,7 +41,7 @@ test('reports go over the socket, and a move is acknowledged at once', async (co
   assert.equal(socket.url, 'wss://edge.example/v1/socket?state=1&token=T');
   await socket.push({'X-SEQUENCE': 1, ...MOVE});
   await page.advance(2000);
-  assert.deepEqual(socket.reports.map((/** @type {string} */ report) => report.split(' v=2')[0]), ['1 0 0 alpha', '2 1 0 bravo', '3 1 2000 bravo']);
+  assert.deepEqual(socket.reports.map((/** @type {string} */ report) => report.split(' v=2')[0]), ['1 0 100 alpha', '2 1 0 bravo', '3 1 2000 bravo']);
   assert.equal(page.polls.length, 1);
 });
 

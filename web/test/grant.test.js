@@ -178,3 +178,15 @@ test('the bucket keeps its rate if the page has removed the lower variants', () 
   grant.advance(1000);
   assert.deepEqual([500_000, 500_001].map((sizeBits) => grant.canAfford(sizeBits, 0)), [true, false]);
 });
+
+test('a second tab without a seat downloads nothing until it is admitted', async (context) => {
+  const page = await startSteeredSession(context);
+  await page.advance(2100);
+  await page.answerPoll({'X-ADMITTED': true, 'X-AWAITS-SEAT': true});
+  const request = await page.startRequest({bitrateKbps: 500});
+  await page.advance(100);
+  assert.equal(request.transfers.length, 0);
+  assert.match(page.polls.at(-1)?.cmcd ?? '', /com.kiwara-rs="1"/);
+  await page.answerPoll({'X-ADMITTED': true});
+  assert.equal(request.transfers.length, 1);
+});

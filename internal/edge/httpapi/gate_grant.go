@@ -74,9 +74,14 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 		refuse(writer, http.StatusBadRequest, "renewed_overhead_kbps is not an integer from 0 to 65535")
 		return
 	}
+	gateGrant, isValid := parseHeldSteps(parameters.Get("held"))
+	if !isValid {
+		refuse(writer, http.StatusBadRequest, "held is not KBPS,CEILING_MS,REDUCED_MS with integers from 0 to 16777215")
+		return
+	}
 	var overheadUntil clock.Millis
 	isRenewal := parameters.Get("renew") != ""
-	polls := []polling.Poll{{State: state, Source: polling.FromGate, Pathway: pop, Measurement: polling.Measurement{Path: topology.NoPop}}}
+	polls := []polling.Poll{{State: state, Source: polling.FromGate, Pathway: pop, GateGrant: gateGrant, Measurement: polling.Measurement{Path: topology.NoPop}}}
 	poll := &polls[0]
 	isMisdirected := false
 	s.options.Do(func(now clock.Millis, core Edge) {
@@ -124,6 +129,22 @@ func (s *Server) handleGateGrant(writer http.ResponseWriter, request *http.Reque
 	}
 }
 
+// parseHeldSteps returns polling.Poll.GateGrant for the parameter "held", which may be empty.
+func parseHeldSteps(text string) (grant player.Grant, isValid bool) {
+	fields := strings.Split(cmp.Or(text, "0,0,0"), ",")
+	var values [3]uint64
+	if len(fields) != len(values) {
+		return player.Grant{}, false
+	}
+	for index, field := range fields {
+		var err error
+		if values[index], err = strconv.ParseUint(field, 10, 24); err != nil {
+			return player.Grant{}, false
+		}
+	}
+	return player.Grant{Kbps: uint32(values[0]), CeilingUntil: clock.Millis(values[1]), ReducedUntil: clock.Millis(values[2])}, true
+}
+
 func (s *Server) listGateKeys(t *topology.Topology, pop topology.PopID) []gate.Key {
 	return s.options.Secrets.ListGateKeys(t.Deployment.Pops[pop].Provider)
 }
@@ -133,6 +154,14 @@ func (s *Server) listGateKeys(t *topology.Topology, pop topology.PopID) []gate.K
 func buildPollGrant(current *settings.Settings, poll *polling.Poll, pop topology.PopID) gate.Grant {
 	t := current.Topology
 	grant := buildGateGrant(current, poll.RepliedAt, selectGateGrant(t, poll, pop))
+	if poll.State.IsNewTab() {
+		// A gate remembers a session until its floor ends, and would take this tab for a failover once it has forgotten it.
+		grant.Flags |= gate.AwaitsPayment
+		grant.Steps[len(grant.Steps)-1].UntilMs = int64(polling.RenewedLifetime)
+	}
+	if poll.MustAwaitSeat() {
+		grant.Flags |= gate.AwaitsSeat
+	}
 	isChargedForPop := poll.Source == polling.FromGate && poll.HasDirective
 	if isChargedForPop || !poll.State.IsUnpaidAt(t, pop) {
 		return grant
@@ -159,7 +188,12 @@ func selectGateGrant(t *topology.Topology, poll *polling.Poll, pop topology.PopI
 	}
 	// No move reaches a player whose gate renews for it.
 	isCurrentPop := state.Path == pop || poll.Source == polling.FromGate && poll.HasDirective
-	if !isCurrentPop || state.PricedPath == topology.NoPop {
+	isUnconfirmed := state.PricedPath == pop && (state.Ceiling.IsUnpaid || state.Ceiling.IsUndated())
+	if isUnconfirmed {
+		// This edge cannot vouch for the steps. A gate that has them keeps them, since it takes no older grant.
+		push.IssuedAt = 0
+	}
+	if !isCurrentPop || state.PricedPath == topology.NoPop || isUnconfirmed {
 		push.Grant.Kbps = 0
 		push.Grant.CeilingUntil = min(push.Grant.CeilingUntil, poll.RepliedAt)
 		push.Grant.ReducedUntil = max(state.Ceiling.CeilingUntil, state.Ceiling.ReducedUntil)

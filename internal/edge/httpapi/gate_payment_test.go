@@ -128,3 +128,19 @@ func TestPaymentForAFailoverDirectsNoPlayerToADrainedPop(t *testing.T) {
 		v.expectReport("_DASH_pathway=cdn-a", "path:cdn-a")
 	}
 }
+
+func TestGateKeepsItsOwnStepsIfTheEdgeCannotVouchForThem(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	state := v.getGrant("cdn-a", "").State
+	v.fixture = v.startPeer()
+	v.edge.clocks.Proven, v.edge.ceilingKbps = nil, 0
+	for _, parameters := range []string{"", "&renew=playing&held=600,9000,100000"} {
+		*v.now += interval
+		grant := v.getGrant("cdn-a", "state="+state+parameters)
+		expectEqual(t, "issue time and ceiling with "+parameters, [2]int64{grant.IssuedAtMs, grant.Steps[0].CeilingKbps}, [2]int64{0, 200})
+	}
+	expectEqual(t, "end of the held ceiling", v.getLastReport().Held.CeilingUntil, *v.now+9000)
+	for _, held := range []string{"600", "600,-1,0", "600,1,2,3", "a,b,c", "1,1,99999999999"} {
+		expectEqual(t, "status for held="+held, v.requestGrant("cdn-a", "held="+held).Code, http.StatusBadRequest)
+	}
+}

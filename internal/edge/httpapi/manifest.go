@@ -61,6 +61,9 @@ func (s *Server) appendMembers(body []byte, target *reloadTarget, p *polling.Pol
 			body = append(appendMember(body, `,"until_ms":`, max(0, p.PaidOverheadUntil-origin)), '}')
 		}
 		body = strconv.AppendBool(append(body, `,"X-ADMITTED":`...), p.IsAdmitted)
+		if p.MustAwaitSeat() {
+			body = append(body, `,"X-AWAITS-SEAT":true`...)
+		}
 		body = c.appendPrevious(c.appendFallbacks(body, p), p)
 		if c.topology.Deployment.Steering.Mode == config.ModeShadow && c.arePathwaysPaid(p) {
 			body = append(body, `,"X-MODE":"shadow"`...)

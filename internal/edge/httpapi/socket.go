@@ -191,7 +191,7 @@ func (h *loopHandler) answerReport(s *socket, p *polling.Poll, shouldClose bool)
 	s.reportedAt = p.RepliedAt
 	sentAge := p.RepliedAt - s.getSent(s.sequence).IssuedAt
 	// A new TTL is no news: in an overload it differs at each report, and a reply costs more than a report.
-	hasNews := s.expectsReply || p.UsePeer || p.HasNewOverhead || p.IsUndirected != s.isUndirected || !p.IsAdmitted || sentAge >= keepAliveInterval
+	hasNews := s.expectsReply || p.UsePeer || p.HasNewOverhead || p.IsUndirected != s.isUndirected || !p.IsAdmitted || p.MustAwaitSeat() || sentAge >= keepAliveInterval
 	// A reply without a directive repeats the held state, and would undo a directive that the report has crossed.
 	mayHaveCrossed := s.held.IssuedAt < s.getSent(s.sequence).IssuedAt && sentAge <= 2*player.ReplyTimeout
 	if p.HasDirective || hasNews && !mayHaveCrossed {

@@ -27,10 +27,40 @@ func (h *Handler) UpdateState(state *playback.State) (isKnown bool) {
 func (h *Handler) ForkState(now clock.Millis, state *playback.State, pop topology.PopID) bool {
 	state.ConvertTimes(h.core.GetClocks())
 	s := h.core.FindSession(state.GetKey())
-	if s == nil || s.issued.Path == pop || now-s.issued.MovedAt < MoveGrace {
-		return false
+	interval := h.getInterval(state.Channel)
+	return s != nil && s.isSecondGate(now, interval, state, pop) &&
+		(h.moveToPollingTab(now, interval, state, pop) || h.moveToFreeTab(now, interval, state) != nil)
+}
+
+// isSecondGate takes the renewal of the gate of pop, which echoes state. Of two gates of a player that does not poll, the second
+// is the one at which it arrived last, so that a tab without a seat is not the viewer's first.
+func (s *Session) isSecondGate(now, interval clock.Millis, state *playback.State, pop topology.PopID) bool {
+	tabs := &s.tabs
+	if state.Path != pop {
+		tabs.arrivalPop, tabs.hasArrival, tabs.contestedAt = pop, true, 0
 	}
 	// Of two gates that renew in turn, one is at least half an interval behind. The late log lines of a failover are not.
-	isConcurrent := s.issued.IssuedAt-state.IssuedAt >= GateRenewalInterval/2 && now-state.IssuedAt <= Retention
-	return isConcurrent && h.moveToFreeTab(now, h.getInterval(state.Channel), state) != nil
+	isConcurrent := s.issued.Path != pop && now-s.issued.MovedAt >= MoveGrace &&
+		s.issued.IssuedAt-state.IssuedAt >= GateRenewalInterval/2 && now-state.IssuedAt <= Retention
+	switch {
+	case !tabs.hasArrival || s.isPolling(now, interval):
+		return isConcurrent
+	case isConcurrent && s.issued.Path == tabs.arrivalPop:
+		tabs.contestedAt = now
+		return false
+	default:
+		return isConcurrent || pop == tabs.arrivalPop && now-tabs.contestedAt <= Retention
+	}
+}
+
+// moveToPollingTab replaces state by that of a tab which polls this edge and plays on pop, and reports whether there is one.
+func (h *Handler) moveToPollingTab(now, interval clock.Millis, state *playback.State, pop topology.PopID) bool {
+	tab := *state
+	for tab.Tab = range MaxTabCount {
+		if other := h.core.FindSession(tab.GetKey()); other != nil && other.isPolling(now, interval) && other.issued.Path == pop {
+			*state = other.issued
+			return true
+		}
+	}
+	return false
 }

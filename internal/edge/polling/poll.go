@@ -85,6 +85,8 @@ type Poll struct {
 	IsOpening bool
 	// HeldLimitKbps is 0, or the nominal ceiling of a directive that the player may have taken since State.
 	HeldLimitKbps uint32
+	// GateGrant has the steps that the gate of a renewal holds, with times that count from its request. Its Kbps is 0 if unknown.
+	GateGrant player.Grant
 	// ManifestPops limits the paths to which the player can be directed.
 	ManifestPops player.PopSet
 	// OverheadKbps is the rate at which a module downloads manifests.
@@ -94,6 +96,8 @@ type Poll struct {
 	issuer player.ClockID
 	// isMoveRepeated means that the reply may name the target of a pending move again.
 	isMoveRepeated bool
+	// isSeatTaken means that State is that of a new tab, and that the token's first player plays on.
+	isSeatTaken bool
 }
 
 // Reply is the part of a Poll that HandlePolls fills in.
@@ -152,7 +156,7 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	clocks := h.core.GetClocks()
 	isOwnReply := p.Source == FromReload && p.State.Ceiling.Clock == clocks.Own
 	p.issuer = p.State.Ceiling.Clock
-	p.State.ConvertTimes(clocks)
+	isDatedByAge := p.convertTimes(clocks)
 	if p.Flags == player.Resuming {
 		h.reuseAdmission(now, p)
 	}
@@ -162,6 +166,9 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	if s != nil && isOwnReply && s.isFromAnotherTab(now, interval, p) {
 		p.limitHeld(ladder, p.State.Ceiling)
 		s = h.moveToFreeTab(now, interval, &p.State)
+	}
+	if s != nil && p.State.IsNewTab() {
+		s = h.compareWithFirstTab(now, interval, p, s)
 	}
 	if s == nil {
 		p.TTL = 2 * interval
@@ -179,7 +186,7 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 		h.limitOpeningSocket(now, p)
 	}
 	// A module that has gone to a peer since its last request here holds nothing newer of this edge.
-	if !p.IsOpening || p.issuer == clocks.Own || p.State.IssuedAt <= s.polledAt {
+	if !isDatedByAge && (!p.IsOpening || p.issuer == clocks.Own || p.State.IssuedAt <= s.polledAt) {
 		p.reconcileState(s, ladder)
 	}
 	if !p.takeReportSlot(s, interval) {
@@ -250,7 +257,11 @@ func (h *Handler) renewForGate(now clock.Millis, p *Poll, s *Session) Outcome {
 		p.State = s.issued
 	}
 	s.renewedAt = now
-	if s.isPolling(now, p.TTL) {
+	isPolling := s.isPolling(now, p.TTL)
+	if p.dateByGate(isPolling) {
+		s.issued.Ceiling = p.State.Ceiling
+	}
+	if isPolling {
 		return Decided
 	}
 	if !s.takeReportSlot(now, p.TTL, BurstLength) {
@@ -264,6 +275,10 @@ func (h *Handler) renewForGate(now clock.Millis, p *Poll, s *Session) Outcome {
 func (p *Poll) reconcileState(s *Session, ladder topology.Ladder) {
 	if s.issued.IssuedAt == 0 {
 		return
+	}
+	if p.State.Ceiling.IsUndated() && s.issued.Ceiling.IsUnpaid && !s.issued.Ceiling.IsUndated() && s.renewedAt != 0 {
+		// The session's gate has dated this grant.
+		p.State.Ceiling = s.issued.Ceiling
 	}
 	if p.Source == FromAnonymous {
 		// A repeated first request is not a new viewer. The player may have missed the last reply, so it is admitted only
@@ -314,7 +329,7 @@ func (h *Handler) decide(now clock.Millis, p *Poll, s *Session) {
 		report.UnchangedMs = max(report.UnchangedMs, unchangedMs)
 	}
 	report.HeldLimitKbps = uint16(p.HeldLimitKbps)
-	if p.State.Tab != 0 && p.State.Ceiling.Kbps == 0 {
+	if report.IsNewTab = p.State.IsNewTab(); report.IsNewTab {
 		// A new tab that got no grant has the lowest rung.
 		report.HeldLimitKbps = max(report.HeldLimitKbps, 1)
 	}

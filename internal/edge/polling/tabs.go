@@ -1,6 +1,7 @@
 package polling
 
 import (
+	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/playback"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -18,8 +19,15 @@ const (
 // which the edge has since superseded with a reply to another, or has a connection of its own.
 type tabDetector struct {
 	evidenceAt clock.Millis
+	// forkedAt is the time at which a tab took the session's key.
+	forkedAt clock.Millis
+	// contestedAt is the time at which an earlier gate than that of arrivalPop was found to serve the session too, or 0.
+	contestedAt clock.Millis
 	// route is that of the last WebSocket report.
-	route         uint32
+	route uint32
+	// arrivalPop is the last PoP whose gate renewed a state that named another, if hasArrival is set.
+	arrivalPop    topology.PopID
+	hasArrival    bool
 	evidenceCount uint8
 }
 
@@ -49,8 +57,39 @@ func (h *Handler) moveToFreeTab(now, interval clock.Millis, state *playback.Stat
 	for fork.Tab = 1; fork.Tab < MaxTabCount; fork.Tab++ {
 		if other := h.core.FindSession(fork.GetKey()); other == nil || !other.isPolling(now, interval) && !other.isRenewedByGate(now) {
 			*state = fork
-			return h.openSession(now, state)
+			s := h.openSession(now, state)
+			if s != nil {
+				s.tabs.forkedAt = now
+			}
+			return s
 		}
 	}
 	return nil
 }
+
+// compareWithFirstTab handles a poll of a tab that has no seat, whose session is s. It returns the session to continue with.
+//
+// One player that changes its PoP or its connection often can look like two. So a tab is stopped only if the first one has been
+// seen since the fork, and it takes the first one's key and seat once that has left, or plays at the same gate.
+func (h *Handler) compareWithFirstTab(now, interval clock.Millis, p *Poll, s *Session) *Session {
+	first := h.core.FindSession(p.State.Session)
+	if first == nil || first.issued.IssuedAt == 0 || s.tabs.forkedAt == now {
+		return s
+	}
+	// A gate renews under the first tab's key whichever tab plays there, so a poll and a renewal on one PoP can be of one player.
+	isGate, isElsewhere := p.Source == FromGate, first.issued.Path != p.Pathway
+	isPolled := first.isPolling(now, interval)
+	if isPolled && (!isGate || isElsewhere) || !isPolled && first.isRenewedByGate(now) && (isGate || isElsewhere) {
+		p.isSeatTaken = first.polledAt > s.tabs.forkedAt || isGate && first.renewedAt > s.tabs.forkedAt
+		first.lastUsedAt = now
+		return s
+	}
+	first.issued.ExpiresAt = max(first.issued.ExpiresAt, p.State.ExpiresAt)
+	p.State = first.issued
+	p.issuer = p.State.Ceiling.Clock
+	p.HeldLimitKbps = 1
+	return h.openSession(now, &p.State)
+}
+
+// MustAwaitSeat reports whether the player of an answered poll has to stop its downloads until it gets a grant.
+func (p *Poll) MustAwaitSeat() bool { return p.isSeatTaken && p.State.IsNewTab() }

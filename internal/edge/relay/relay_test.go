@@ -21,7 +21,7 @@ var edgeOnlyFields = []string{
 	"Poll.Route", "Poll.IsOpening", "Poll.HeldLimitKbps", "Poll.EstimateDigest", "Poll.EchoedEstimate", "Measurement.IsPaused", "Push.Route", "Record.Outcome",
 	"Poll.ManifestPops", "Reply.IsUndirected", "Poll.OverheadKbps", "Reply.HasNewOverhead", "Reply.PaidOverheadKbps", "Reply.PaidOverheadUntil",
 	"Report.AwaitsPayment", "Report.GroupKbps", "Report.LacksGroup", "State.LacksGroup", "GatePush.IsCutWithoutReport",
-	"Report.IsDeferred", "Directive.MayDefer", "Reply.MayDefer", "Poll.Deferred", "Poll.DeferredAgeMs",
+	"Report.IsNewTab", "Poll.GateGrant", "Report.IsDeferred", "Directive.MayDefer", "Reply.MayDefer", "Poll.Deferred", "Poll.DeferredAgeMs",
 }
 
 // fillValue sets every exported field, so a field that the format lacks fails a round trip.

@@ -26,7 +26,7 @@ type Proposal struct {
 	RequestsUngatedFallback bool
 	// IsUrgent means that the session's path is failing.
 	IsUrgent bool
-	// IsStale means that the session's ceiling may not rise, for lack of telemetry or in a freeze.
+	// IsStale means that the session's ceiling may not rise, for lack of telemetry or of the ledger, or in a freeze.
 	IsStale bool
 }
 
@@ -49,7 +49,7 @@ func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal
 		return player.Grant{}, !isArrival
 	}
 	previous := l.demand.classes[c.class].grantCost
-	requested := l.computeCost(p, p.Rung, lastingRate)
+	requested := l.computeCost(now, c, p, p.Rung, lastingRate)
 	if isArrival {
 		l.recent.current.creditRate += max(0, requested.ceiling-previous.ceiling)
 	}
@@ -68,7 +68,7 @@ func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal
 		maxRung = fundedRung
 	}
 	for rung := maxRung; rung >= minRung; rung-- {
-		o := l.buildOffer(now, c, p, l.computeCost(p, rung, lastingRate), rung <= fundedRung)
+		o := l.buildOffer(now, c, p, rung, lastingRate, rung <= fundedRung)
 		o.grant.Kbps = l.model.Topology.Channels[p.Report.Channel].Ladder[rung]
 		if p.IsStale && rung > fundedRung && o.grant.ReducedUntil < now+l.model.MinCeilingLifetime {
 			// The next report would find this grant at the floor, from which the funded rung is a raise.
@@ -81,13 +81,13 @@ func (l *SpendLimiter) Authorize(now clock.Millis, c *SessionCharge, p *Proposal
 	return player.Grant{}, true
 }
 
-func (l *SpendLimiter) computeCost(p *Proposal, rung int, floorRate money.Rate) grantCost {
+func (l *SpendLimiter) computeCost(now clock.Millis, c *SessionCharge, p *Proposal, rung int, floorRate money.Rate) grantCost {
 	if l.model.IsUnbounded(p.Report.Kind, p.Pop) {
 		return grantCost{}
 	}
 	cost := grantCost{ceiling: l.model.ComputeExcessRate(p.Report, p.Pop, rung, floorRate), floor: floorRate}
 	switch {
-	case p.IsUnsteered:
+	case l.hasLongCeiling(now, c, p, cost.ceiling):
 		cost.reduced = cost.ceiling
 	case p.Report.Flags&player.StepsDown == 0:
 		cost.reduced = l.model.ComputeExcessRate(p.Report, p.Pop, rung-1, floorRate)
@@ -95,7 +95,17 @@ func (l *SpendLimiter) computeCost(p *Proposal, rung int, floorRate money.Rate) 
 	return cost
 }
 
-// selectLengths returns the longest ceiling and reduced step of the session of p. A joiner may never play, so its step lasts
+// hasLongCeiling reports whether a ceiling that takes rate lasts as long as a reduced step. A session that may not rise has paid for
+// that once it is on its reduced step, and would otherwise lose another rung for good whenever two replies are lost.
+func (l *SpendLimiter) hasLongCeiling(now clock.Millis, c *SessionCharge, p *Proposal, rate money.Rate) bool {
+	if p.IsUnsteered || !p.IsStale || rate == 0 {
+		return p.IsUnsteered
+	}
+	ceilingLength, _ := l.selectLengths(p)
+	return c.paid.findEnd(rate) > findEndSlot(now+ceilingLength+player.MaxProvenError) && p.Report.Flags&player.StepsDown == 0
+}
+
+// selectLengths returns the usual ceiling and the longest reduced step of the session of p. A joiner may never play, so its step lasts
 // no longer than the ledger pays for an idle session.
 func (l *SpendLimiter) selectLengths(p *Proposal) (ceilingLength, reducedLength clock.Millis) {
 	ceilingLength = l.model.CeilingLength
@@ -107,9 +117,6 @@ func (l *SpendLimiter) selectLengths(p *Proposal) (ceilingLength, reducedLength 
 		reducedLength = ceilingLength
 	} else if p.Report.Path == topology.NoPop && p.Report.Held.Kbps == 0 {
 		reducedLength = max(ceilingLength, min(reducedLength, clock.Millis(l.terms.IdleLengthMs)))
-	}
-	if p.IsUnsteered {
-		ceilingLength = reducedLength
 	}
 	return ceilingLength, reducedLength
 }
@@ -130,10 +137,19 @@ func (l *SpendLimiter) throttleRung(c *SessionCharge, p *Proposal, floorRate mon
 	return rung
 }
 
-// buildOffer returns the longest grant of cost that is paid or, if mayBuy is set, that the pool can pay. So a cut, or a move to a path
+// buildOffer returns the longest grant of rung that is paid or, if mayBuy is set, that the pool can pay. So a cut, or a move to a path
 // that costs no more, needs no credit.
-func (l *SpendLimiter) buildOffer(now clock.Millis, c *SessionCharge, p *Proposal, cost grantCost, mayBuy bool) offer {
+func (l *SpendLimiter) buildOffer(now clock.Millis, c *SessionCharge, p *Proposal, rung int, floorRate money.Rate, mayBuy bool) offer {
+	cost := l.computeCost(now, c, p, rung, floorRate)
 	ceilingLength, reducedLength := l.selectLengths(p)
+	ceilingLimit := l.ceilingEnd
+	if l.hasLongCeiling(now, c, p, cost.ceiling) {
+		ceilingLength = reducedLength
+		if !p.IsUnsteered {
+			// The session has requested credit for this ceiling in place of a reduced step, which follows where that is lacking.
+			ceilingLimit, cost.reduced = max(ceilingLimit, l.reducedEnd), l.model.ComputeExcessRate(p.Report, p.Pop, rung-1, cost.floor)
+		}
+	}
 	findEnd := func(rate money.Rate, from, limit slot, length clock.Millis) slot {
 		end := findEndSlot(now + length)
 		if rate == 0 {
@@ -144,7 +160,7 @@ func (l *SpendLimiter) buildOffer(now clock.Millis, c *SessionCharge, p *Proposa
 		}
 		return min(end, l.pool.findAffordableEnd(&c.paid, rate, from, min(limit, end)))
 	}
-	o := offer{grantCost: cost, ceilingEnd: findEnd(cost.ceiling, l.pool.current, l.ceilingEnd, ceilingLength)}
+	o := offer{grantCost: cost, ceilingEnd: findEnd(cost.ceiling, l.pool.current, ceilingLimit, ceilingLength)}
 	o.reducedEnd = findEnd(cost.reduced, o.ceilingEnd, l.reducedEnd, reducedLength)
 	o.grant.CeilingUntil = min(now+ceilingLength, o.ceilingEnd.getStart())
 	o.grant.ReducedUntil = min(now+reducedLength, o.reducedEnd.getStart())

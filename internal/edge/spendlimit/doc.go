@@ -15,7 +15,7 @@
 //
 // A floor has no end, because a player that reaches no edge plays on. Neither has the top of a manifest on a PoP without a gate.
 // The ledger reserves both for the audience as a whole. A joiner takes a seat, which is a rate that the ledger has reserved in
-// addition to that audience. A playing session is never refused its floor.
+// addition to that audience. A playing session is never refused its floor, but each further player of its token needs a seat.
 //
 // # Clients without a bucket
 //

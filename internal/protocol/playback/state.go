@@ -48,6 +48,9 @@ func NewState(session uint64, cohort topology.CohortID, expiresAt clock.Millis) 
 // GetKey returns the identifier under which an edge charges and directs the player. It is Session for the first tab.
 func (s *State) GetKey() uint64 { return s.Session + uint64(s.Tab)*0x9e3779b97f4a7c15 }
 
+// IsNewTab reports whether the state is that of a further player of its token which has had no grant, and so has no seat.
+func (s *State) IsNewTab() bool { return s.Tab != 0 && s.Ceiling.Kbps == 0 }
+
 // ConvertTimes rewrites the times of the directive as times on the clock clocks.Own. A directive from an unknown clock
 // has then expired, and dates nothing.
 func (s *State) ConvertTimes(clocks *player.Clocks) {

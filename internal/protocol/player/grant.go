@@ -32,9 +32,13 @@ type Grant struct {
 	// ForbidsRaise means that a gate keeps its own ceiling if that is lower. An edge that may raise no ceiling sets it,
 	// because a peer may have pushed the gate a cut that the player's state lacks.
 	ForbidsRaise bool
-	// IsUnpaid means that no credit has paid for the steps above the floor, because nothing enforces them on the session's PoP.
+	// IsUnpaid means that no credit is known to have paid for the steps above the floor: nothing enforces them on the session's
+	// PoP, or only its player or gate has dated them.
 	IsUnpaid bool
 }
+
+// IsUndated reports whether g has been converted from an unknown clock, so that its steps may or may not have ended.
+func (g Grant) IsUndated() bool { return g.Kbps != 0 && g.CeilingUntil == 0 }
 
 // GrantStep is one part of a grant, in the form that the module and the gates enforce.
 type GrantStep struct {

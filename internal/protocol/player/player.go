@@ -118,6 +118,8 @@ type Report struct {
 	IsPaused bool
 	// AwaitsPayment means that the gate of Path holds the player until it has a grant at that price. Only an edge sets it.
 	AwaitsPayment bool
+	// IsNewTab means that another player has the session's seat, so that this one needs its own although it has a path. Only an edge sets it.
+	IsNewTab bool
 	// LacksGroup is that of playback.State.
 	LacksGroup bool
 	// IsDeferred marks a sample that a module has kept until its next report, which follows this one. It gets an empty directive.
