@@ -132,16 +132,24 @@ func (d Directory) Prune(before clock.Millis) ([]Result, error) {
 	})
 }
 
-// BackUp copies every group's log, the log samples and the node's identity and settings to destination, which must have none, and verifies the copy
-// and the checksums of the other files.
+// BackUp copies every group's log, the log samples and the node's identity, settings and freeze order to destination, which must have none,
+// and verifies the copy and the checksums of the other files.
 func (d Directory) BackUp(destination Directory) ([]Result, error) {
 	if existing, err := audit.ListGroups(destination.FileSystem, destination.Path); err != nil || len(existing) > 0 {
 		return nil, errors.Join(err, fmt.Errorf("%s must be a new directory", destination.Path))
 	}
+	if _, err := d.listGroups(); err != nil {
+		return nil, err
+	}
+	// The empty digest marks the backup as unfinished until copyLogSamples has replaced it.
+	if err := errors.Join(durable.CreateDirectory(destination.FileSystem, destination.Path), destination.writeLogSamplesDigest(nil)); err != nil {
+		return nil, err
+	}
 	identity, err := datadir.ReadIdentity(d.FileSystem, d.Path)
 	if identity != nil {
-		err = errors.Join(durable.CreateDirectory(destination.FileSystem, destination.Path),
-			datadir.WriteIdentity(destination.FileSystem, destination.Path, identity))
+		// verifySmallFiles reports a damaged freeze order.
+		freeze, _ := d.readFreeze(identity.DeploymentId)
+		err = errors.Join(datadir.WriteIdentity(destination.FileSystem, destination.Path, identity), destination.writeFreeze(freeze, identity.DeploymentId))
 	}
 	// The settings tell a restore which shards the node had left.
 	if stored, readErr := datadir.ReadSettings(d.FileSystem, d.Path); identity != nil && readErr == nil {

@@ -13,6 +13,8 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"kiwara.example/steer/internal/admin/minutes"
+	"kiwara.example/steer/internal/admin/status"
+	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/durable"
 	"kiwara.example/steer/internal/storage/vfs"
@@ -89,17 +91,54 @@ func (d Directory) copyLogSamples(destination Directory) error {
 		return err
 	}
 	content, err := durable.ReadFile(d.FileSystem, filepath.Join(d.Path, datadir.LogSamplesFile))
+	if err == nil {
+		err = durable.WriteFile(destination.FileSystem, filepath.Join(destination.Path, datadir.LogSamplesFile), content)
+	} else {
+		err = ignoreMissing(err)
+	}
 	if err != nil {
-		return ignoreMissing(err)
+		return err
 	}
 	digest := sha256.Sum256(content)
-	if err := durable.WriteMessage(destination.FileSystem, filepath.Join(destination.Path, datadir.LogSamplesDigestFile), wrapperspb.Bytes(digest[:])); err != nil {
-		return err
+	return errors.Join(destination.writeLogSamplesDigest(digest[:]), destination.verifyFrames(datadir.LogSamplesFile))
+}
+
+func (d Directory) writeLogSamplesDigest(digest []byte) error {
+	return durable.WriteMessage(d.FileSystem, filepath.Join(d.Path, datadir.LogSamplesDigestFile), wrapperspb.Bytes(digest))
+}
+
+// readFreeze returns nil unless d has a freeze order that is known to be of the deployment deploymentID.
+func (d Directory) readFreeze(deploymentID string) (*message.Freeze, error) {
+	order := &message.Freeze{}
+	ownerID, err := durable.ReadOwnedMessage(d.FileSystem, filepath.Join(d.Path, datadir.FreezeFile), order)
+	if err != nil || ownerID != deploymentID || order.ChangedAtMs == 0 {
+		return nil, ignoreMissing(err)
 	}
-	if err := durable.WriteFile(destination.FileSystem, filepath.Join(destination.Path, datadir.LogSamplesFile), content); err != nil {
-		return err
+	return order, nil
+}
+
+// writeFreeze does nothing if order is nil.
+func (d Directory) writeFreeze(order *message.Freeze, deploymentID string) error {
+	if order == nil {
+		return nil
 	}
-	return destination.verifyFrames(datadir.LogSamplesFile)
+	return durable.WriteOwnedMessage(d.FileSystem, filepath.Join(d.Path, datadir.FreezeFile), order, deploymentID)
+}
+
+// findNewestFreeze returns the newest freeze order of the directories at paths, or nil.
+func findNewestFreeze(fileSystem vfs.FS, paths []string, deploymentID string) (newest *message.Freeze, err error) {
+	for _, path := range paths {
+		backup := Directory{fileSystem, path}
+		order, err := backup.readFreeze(deploymentID)
+		// The files of format version 1, which has no identity, have no checksum and no owner.
+		if identity, _ := datadir.ReadIdentity(fileSystem, path); err != nil && identity != nil {
+			return nil, err
+		}
+		if status.CompareFreezes(order, newest) > 0 {
+			newest = order
+		}
+	}
+	return newest, nil
 }
 
 // verifyLogSamplesDigest accepts any content in a data directory, and in a backup of an earlier release.
@@ -107,6 +146,9 @@ func (d Directory) verifyLogSamplesDigest() error {
 	var expected wrapperspb.BytesValue
 	if err := durable.ReadMessage(d.FileSystem, filepath.Join(d.Path, datadir.LogSamplesDigestFile), &expected); err != nil {
 		return ignoreMissing(err)
+	}
+	if len(expected.Value) == 0 {
+		return fmt.Errorf("%s: %w: steer backup did not finish it", d.Path, durable.ErrDamaged)
 	}
 	path := filepath.Join(d.Path, datadir.LogSamplesFile)
 	content, err := durable.ReadFile(d.FileSystem, path)

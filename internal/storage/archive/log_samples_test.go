@@ -17,6 +17,7 @@ import (
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/durable"
+	"kiwara.example/steer/internal/storage/vfs"
 )
 
 func TestDamageOfAnyFileFailsVerifyAndBackup(t *testing.T) {
@@ -118,5 +119,34 @@ func TestRestoreKeepsTheLogSamplesOfEveryBackup(t *testing.T) {
 	require.NoError(t, err)
 	if actual, err := durable.ReadFile(image, filepath.Join("/data", datadir.LogSamplesFile)); !bytes.Equal(actual, expected) {
 		t.Errorf("the restored samples are %x with error %v, expected %x", actual, err, expected)
+	}
+}
+
+// samplesFailingDisk cannot create the log samples, which a backup writes after the audit log.
+type samplesFailingDisk struct{ *disk.Disk }
+
+func (d samplesFailingDisk) Create(name string) (vfs.File, error) {
+	if strings.Contains(name, datadir.LogSamplesFile) {
+		return nil, errors.New("the backup was interrupted")
+	}
+	return d.Disk.Create(name)
+}
+
+func TestUnfinishedBackupIsRefused(t *testing.T) {
+	c := runScenario(t, testScenario, nil)
+	source, image := listDirectories(c, config.RoleLedger)[0], disk.New()
+	require.NoError(t, durable.WriteFile(source.FileSystem, filepath.Join(source.Path, datadir.LogSamplesFile), durable.AppendFrame(nil, &message.LogChanges{Version: 7})))
+	options := RestoreOptions{
+		Topology: c.GetTopology(), Self: c.GetTopology().FindNode("ledger-1"), DeploymentID: c.GetDeploymentID(), Now: 1, BackupPaths: []string{"/backup"},
+	}
+	if _, err := source.BackUp(Directory{samplesFailingDisk{image}, "/backup"}); err == nil {
+		t.Fatal("the backup has no error, expected an interruption")
+	}
+	_, verifyErr := Directory{image, "/backup"}.Verify()
+	_, restoreErr := Directory{image, "/data"}.Restore(options)
+	for _, err := range []error{verifyErr, restoreErr} {
+		if !strings.Contains(fmt.Sprint(err), "did not finish") {
+			t.Errorf("the error is %v, expected an unfinished backup", err)
+		}
 	}
 }

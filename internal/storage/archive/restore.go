@@ -78,10 +78,14 @@ func (d Directory) Restore(options RestoreOptions) (result RestoreResult, err er
 		return result, err
 	}
 	samples, err := mergeLogSamples(d.FileSystem, options.BackupPaths)
-	if err != nil {
+	freeze, freezeErr := findNewestFreeze(d.FileSystem, options.BackupPaths, options.DeploymentID)
+	if err = errors.Join(err, freezeErr); err != nil {
 		return result, err
 	}
 	result.Sources, err = replica.Restore(restore)
+	if err == nil {
+		err = d.writeFreeze(freeze, options.DeploymentID)
+	}
 	if err == nil && result.Settings != nil {
 		// The ledgers need each other's new addresses before they can commit the halt.
 		err = durable.WriteOwnedMessage(d.FileSystem, filepath.Join(d.Path, datadir.SettingsFile), result.Settings, options.DeploymentID)

@@ -129,11 +129,18 @@ func (g *group) hasTentativeCopy() bool {
 // resolveConflict reports whether a quorum of voters refutes this replica's log. The log is then set aside if it was
 // only a copy, or if a running group has superseded it. Otherwise the host fails, and an operator decides.
 func (g *group) resolveConflict() (isRefuted bool) {
+	// Most voters of this replica's history may have been replaced in the group's.
+	return g.resolveConflictAmong(convertNames(g.membership.GetVoters()), func(*message.RecoveryAnswer) bool { return true }) ||
+		g.isDesired() && g.resolveConflictAmong(g.getDesiredMembers(), func(answer *message.RecoveryAnswer) bool { return answer.Recovered && g.isConflicting(answer) })
+}
+
+// resolveConflictAmong is resolveConflict for the answers of voters that isCounted accepts.
+func (g *group) resolveConflictAmong(voters []topology.NodeID, isCounted func(*message.RecoveryAnswer) bool) (isRefuted bool) {
 	var refuters []topology.NodeID
 	var answers []*message.RecoveryAnswer
 	isSuperseded := true
-	for _, voter := range g.selectOthers(convertNames(g.membership.GetVoters())) {
-		if answer := g.recovery.conflicts[voter]; answer != nil {
+	for _, voter := range g.selectOthers(voters) {
+		if answer := g.recovery.conflicts[voter]; answer != nil && isCounted(answer) {
 			refuters = append(refuters, voter)
 			answers = append(answers, answer)
 			isSuperseded = isSuperseded && answer.Recovered && compareLogs(answer, g.describeLog()) > 0
@@ -142,7 +149,7 @@ func (g *group) resolveConflict() (isRefuted bool) {
 	// A recovering voter with another history may have lost the very entry that a lagging voter lacks, so the two do not add up.
 	conflictingCount := sliceutil.CountMatches(answers, g.isConflicting)
 	recoveredCount := sliceutil.CountMatches(answers, (*message.RecoveryAnswer).GetRecovered)
-	if max(conflictingCount, recoveredCount) < computeQuorum(len(g.membership.GetVoters())) {
+	if max(conflictingCount, recoveredCount) < computeQuorum(len(voters)) {
 		return false
 	}
 	if isSuperseded || g.storedCommit == 0 {

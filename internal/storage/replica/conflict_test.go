@@ -150,3 +150,30 @@ func TestRunningVoterOfAnAbandonedHistoryRejoins(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaOfAnEarlierHistoryIsRefutedByTheSuccessorsOfItsPeers(t *testing.T) {
+	c := newRunningCluster(t, "ABC")
+	c.commitEntries(20)
+	backup := c.backUp("B")
+	c.commitEntries(20)
+	c.kill("ABC")
+	earlierDisk := c.getNode("A").disk.Copy()
+	c.packets, c.checksums, c.lastApplied = nil, map[groupNumber]uint64{}, map[GroupID]uint64{}
+	for _, name := range parseNames("ABC") {
+		c.restore(name, backup)
+	}
+	c.waitForConvergence(5 * clock.Second)
+	for _, step := range [][3]string{{"A", "D", "BCD"}, {"B", "E", "CDE"}, {"C", "F", "DEF"}} {
+		c.setGroups(step[2])
+		c.start(step[1])
+		c.waitForConvergence(20 * clock.Second)
+		c.kill(step[0])
+	}
+	c.setGroups("AEF")
+	checksums, lastApplied := c.checksums, c.lastApplied
+	c.checksums, c.lastApplied = map[groupNumber]uint64{}, map[GroupID]uint64{}
+	c.restartWithDisk("A", earlierDisk)
+	require.NoError(t, c.getNode("A").host.Flush(c.now)) // A first replays its own log.
+	c.checksums, c.lastApplied = checksums, lastApplied
+	c.waitForConvergence(20 * clock.Second)
+}

@@ -1,0 +1,35 @@
+package archive
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/sim/disk"
+	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/storage/datadir"
+	"kiwara.example/steer/internal/storage/durable"
+)
+
+func TestRestoreKeepsTheNewestFreezeOrderOfItsBackups(t *testing.T) {
+	c := runScenario(t, testScenario, nil)
+	image := disk.New()
+	options := RestoreOptions{Topology: c.GetTopology(), Self: c.GetTopology().FindNode("ledger-1"), DeploymentID: c.GetDeploymentID(), Now: 1}
+	// The last order is of an unknown deployment.
+	ownerIDs, orders := []string{options.DeploymentID, options.DeploymentID, ""}, []*message.Freeze{{ChangedAtMs: 2, Frozen: true}, {ChangedAtMs: 1}, {ChangedAtMs: 3}}
+	for index, source := range listDirectories(c, config.RoleLedger) {
+		require.NoError(t, durable.WriteOwnedMessage(source.FileSystem, filepath.Join(source.Path, datadir.FreezeFile), orders[index], ownerIDs[index]))
+		options.BackupPaths = append(options.BackupPaths, fmt.Sprint("/backup-", index))
+		_, err := source.BackUp(Directory{image, options.BackupPaths[index]})
+		require.NoError(t, err)
+	}
+	_, err := Directory{image, "/data"}.Restore(options)
+	require.NoError(t, err)
+	var restored message.Freeze
+	ownerID, err := durable.ReadOwnedMessage(image, filepath.Join("/data", datadir.FreezeFile), &restored)
+	if !restored.Frozen || ownerID != options.DeploymentID {
+		t.Errorf("the restored order is %v of %q with the error %v, expected %v", &restored, ownerID, err, orders[0])
+	}
+}
