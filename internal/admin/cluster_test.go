@@ -205,7 +205,7 @@ func checkChanges(o *operator) {
 	o.run("pin south/*/* cobalt-north --reason test", "pin south/*/* to cobalt-north")
 	o.run("limit */*/mobile 1100 --reason test", "limit */*/mobile to 1100 kbit/s")
 	o.run("undo 3 --reason test", "version 6", "override 3 undone")
-	o.run("cap 450 --next-window --reason test", "budget.schedule.", "Z.cap_dollars: unset -> 450", "target_dollars: unset -> 400")
+	o.run("cap 450 --next-window --reason test", "budget.schedule.", "Z.cap_dollars: unset -> 450", "joiners may wait from now on", "target_dollars: unset -> 400")
 	o.run("mode canary 0.05 --reason test", "steering.mode: shadow -> canary")
 	o.waitForStatus("version 8", func(c *status.Cluster) bool { return c.SettingsVersion == 8 })
 	o.run("status", "mode canary 0.05", "next window's cap $450.00", "drain alpha-north", "maintenance", "unsteered")

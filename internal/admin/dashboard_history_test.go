@@ -118,7 +118,7 @@ func TestDashboardHistory(t *testing.T) {
 
 	p.waitForText("#incidents", lostCapacityText)
 	p.waitForText("#findings", "and 2 more")
-	p.waitFor("/viewers affected. [1-9][0-9,]+ moves/.test(document.getElementById('incidents').innerText)")
+	p.waitFor("/viewers affected. Meanwhile, from any cause: [1-9][0-9,]+ moves/.test(document.getElementById('incidents').innerText)")
 	p.saveScreenshots("during")
 	p.run(chromedp.Click(chromedp.CSS("#findings summary")))
 	p.waitFor("document.querySelectorAll('#findings details[open] a').length === 6")

@@ -146,7 +146,7 @@ func TestIncidentHasItsCauseTimesAndEffects(t *testing.T) {
 	// The effects also cover the frame before the start, in which the bitrate was normal.
 	for _, expected := range []string{
 		formatTime(start) + "  critical  pop_failing, ended after 1m39s", "alpha-north reports to its pop-agent", "stalls",
-		"1000 viewers affected; 500 moves, 200 joiners refused, 1000 s stalled, bitrate -908 kbit/s (1000 viewers, against the 70 s before), spend +0.30 dollars",
+		"1000 viewers affected; meanwhile, from any cause: 500 moves, 200 joiners refused, 1000 s stalled, bitrate -908 kbit/s (1000 viewers, against the 70 s before), spend +0.30 dollars",
 	} {
 		if !strings.Contains(output.String(), expected) {
 			t.Errorf("the output lacks %q:\n%s", expected, output.String())

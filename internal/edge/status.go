@@ -8,6 +8,7 @@ import (
 	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/polling"
+	"kiwara.example/steer/internal/protocol/experience"
 	"kiwara.example/steer/internal/protocol/latelog"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/nodestatus"
@@ -22,6 +23,9 @@ const (
 	maxSampledCount = 1 << 17
 	// lateMeasurementAge is the age from which the status counts a measurement as missing.
 	lateMeasurementAge = telemetry.MaxWindow / 2
+	// maxBitratePassCount is the number of passes of the sweep for which a reported bitrate counts. Only logs show that of a stock
+	// player, so its reports have none once it has moved to a PoP without prompt logs.
+	maxBitratePassCount = uint8(telemetry.MaxAge / clock.Second)
 )
 
 // viewerState is a session's state at its last report.
@@ -32,6 +36,8 @@ type viewerState struct {
 	bitrateKbps                                              uint16
 	isStalled, isSteered, isPassive, lacksModule, lacksGroup bool
 	progress                                                 progress
+	// bitratePassCount is the number of passes since the report of bitrateKbps.
+	bitratePassCount uint8
 }
 
 // isWatching reports whether s counts as a viewer. The edge may learn of a passive player only when a gate renews its grant.
@@ -57,7 +63,7 @@ func (p *viewerState) update(report *player.Report, isSteered bool) {
 		p.isStalled = report.Flags&player.Stalled != 0
 	}
 	if report.Flags&player.HasBitrate != 0 {
-		p.bitrateKbps = uint16(min(report.BitrateKbps, math.MaxUint16))
+		p.bitrateKbps, p.bitratePassCount = uint16(min(report.BitrateKbps, math.MaxUint16)), 0
 	}
 }
 
@@ -100,6 +106,7 @@ type sessionStatistics struct {
 	// steered and unsteered are indexed by PopID.
 	steered, unsteered []message.Headcount
 	waitingCount       int64
+	waitingSessions    experience.Sketch
 	// lastPass has the audience fields of the last complete pass.
 	lastPass   *message.EdgeStatus
 	moveCounts map[[2]topology.PopID]int64
@@ -135,10 +142,14 @@ func (c *sessionStatistics) reconfigure(t *topology.Topology, now clock.Millis) 
 func (c *sessionStatistics) count(now clock.Millis, s *session) {
 	if s.playback.path == topology.NoPop {
 		c.waitingCount++
+		c.waitingSessions.AddSession(s.id)
 		if now-s.createdAt < clock.Second {
 			c.getCohortCounts(s.cohort).RefusedCount++
 		}
 		return
+	}
+	if s.playback.bitratePassCount++; s.playback.bitratePassCount > maxBitratePassCount {
+		s.playback.bitrateKbps = 0
 	}
 	var viewer nodestatus.Session
 	c.describe(s, &viewer)
@@ -169,7 +180,7 @@ func sumHeadcounts(key uint32, parts ...*message.Headcount) *message.Headcount {
 }
 
 func (c *sessionStatistics) finishPass() {
-	pass := &message.EdgeStatus{WaitingCount: c.waitingCount, Steered: &message.Headcount{}, Unsteered: &message.Headcount{}}
+	pass := &message.EdgeStatus{WaitingCount: c.waitingCount, WaitingSketch: c.waitingSessions, Steered: &message.Headcount{}, Unsteered: &message.Headcount{}}
 	for pop := range c.steered {
 		if steered, unsteered := &c.steered[pop], &c.unsteered[pop]; steered.ViewerCount+unsteered.ViewerCount > 0 {
 			pass.Steered.Add(steered)
@@ -187,7 +198,7 @@ func (c *sessionStatistics) finishPass() {
 	clear(c.steered)
 	clear(c.unsteered)
 	c.lastPass = pass
-	c.waitingCount = 0
+	c.waitingCount, c.waitingSessions = 0, nil
 }
 
 // sumCohorts sets the regions, ISPs, shards and worst cohorts of pass.
@@ -260,7 +271,7 @@ func (e *Edge) FillStatus(now clock.Millis, result *message.NodeStatus) {
 	result.Edge = &message.EdgeStatus{
 		IsRecounting: isRecounting, Isps: pass.GetIsps(), Shards: pass.GetShards(),
 		Regions: pass.GetRegions(), Pops: pass.GetPops(), WorstCohorts: pass.GetWorstCohorts(),
-		Steered: pass.GetSteered(), Unsteered: pass.GetUnsteered(), WaitingCount: pass.GetWaitingCount(),
+		Steered: pass.GetSteered(), Unsteered: pass.GetUnsteered(), WaitingCount: pass.GetWaitingCount(), WaitingSketch: pass.GetWaitingSketch(),
 		Moves: moves, IntervalMs: int64(interval), BudgetConfirmed: e.limiter.IsConfirmed(now),
 		Experience: e.experience.takePart(now),
 		Receipt:    e.limiter.GetReceipt(), LateLogs: e.statistics.lateLogs.ListSamples(now), IsStarting: now < e.env.StartedAt+recountDuration,

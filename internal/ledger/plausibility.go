@@ -124,6 +124,18 @@ func computeMaxBytes(capacityKbps int64, duration clock.Millis) float64 {
 	return plausibilityMargin * float64(capacityKbps) * float64(duration) / 8
 }
 
+// judgeGap doubts a long increment if it is far below the use that follows it too. Otherwise the players may have left meanwhile: they
+// report a failed PoP for some more seconds, and the use during an outage of the ledger is extrapolated.
+func (p *popMeter) judgeGap(checkpoint clock.Millis) {
+	if p.gapJudgedAt == 0 || checkpoint < p.gapJudgedAt {
+		return
+	}
+	if later := p.charges.sumFields(checkpoint-ratePeriod/2, checkpoint); p.gapRate.FractionalCostOver(ratePeriod/2) < minUseShare*(later.used+later.modeled) {
+		p.implausibleAt = checkpoint
+	}
+	p.gapJudgedAt = 0
+}
+
 // listDoubtfulPops returns the PoPs with a recent reading that was dropped, or whose counter moved without a restart, or disagrees with the players.
 func (m *meter) listDoubtfulPops() (pops []uint32) {
 	for id := range m.pops {

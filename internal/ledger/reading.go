@@ -24,6 +24,7 @@ const minUseShare = 2.0 / 3
 func (m *meter) applyReadings(id topology.PopID) {
 	pop := &m.pops[id]
 	windows := m.model.Topology.Windows
+	pop.judgeGap(m.checkpoint)
 	for ; len(pop.queue) > 0 && pop.getReadAt() < m.checkpoint; pop.queue = pop.queue[1:] {
 		if previous := pop.getLastReading(); previous != nil {
 			action := m.classifyReading(id, previous)
@@ -202,7 +203,11 @@ func (m *meter) recordShortfall(id topology.PopID, from, until clock.Millis, cos
 	if settled.used+settled.modeled == 0 || money.Fractional(cost) >= minUseShare*(expected.used+max(0, min(expected.modeled, measured)+unseen)) {
 		return false
 	}
-	pop.implausibleAt = m.checkpoint
+	if pop.stuckFrom == 0 && until-from > persistenceLength {
+		pop.gapRate, pop.gapJudgedAt = money.Fractional(cost).RateOver(until-from), m.checkpoint+3*ratePeriod/2
+	} else {
+		pop.implausibleAt = m.checkpoint
+	}
 	start := m.getWindowStart()
 	shortfall := max(0, pop.charges.sumFields(max(from, start)-m.getLookback(), until).used.RoundUp()-cost)
 	if pop.stuckFrom == 0 {

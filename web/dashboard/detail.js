@@ -4,7 +4,7 @@ import {fetchJSON} from './api.js';
 import {describeAudience, describeBitrateSample, formatViewerCount, isCurrent} from './coverage.js';
 import {createElement, renderNote, renderTable} from './dom.js';
 import {renderGroupFigures} from './figures.js';
-import {formatBitrate, formatNumber, formatPercent, formatRate, formatTime} from './format.js';
+import {formatBitrate, formatCount, formatNumber, formatPercent, formatRate, formatTime} from './format.js';
 import {renderGroups} from './overview.js';
 import {buildPeriod} from './period.js';
 import {getPopState} from './pops.js';
@@ -34,7 +34,11 @@ function renderTotal({total, silent_edges: silentEdges}) {
   if (!isCurrent(total.coverage)) {
     return createElement('p', {class: 'warning'}, `The audience is unknown.${omitted}`);
   }
-  return createElement('p', {}, `${formatViewerCount(total)} viewers at ${formatBitrate(total.mean_bitrate_kbps)}${describeBitrateSample(total)}, ` +
+  if (total.viewer_count === 0) {
+    return createElement('p', {}, `No viewer plays here now.${omitted}`);
+  }
+  const bitrate = total.mean_bitrate_kbps === undefined ? 'an unknown bitrate' : formatBitrate(total.mean_bitrate_kbps);
+  return createElement('p', {}, `${formatViewerCount(total)} ${total.viewer_count === 1 ? 'viewer' : 'viewers'} at ${bitrate}${describeBitrateSample(total)}, ` +
     `${formatPercent(total.stall_ratio)} stalled.${omitted}`);
 }
 
@@ -56,7 +60,7 @@ function renderRemainingViewers({freeze, mode}, {is_drained: isDrained, viewer_c
   }
   const otherCause = freeze.is_frozen ? 'stay while steering is frozen' : mode === 'shadow' ? 'stay, because shadow mode moves nobody' :
     `${mode === 'canary' ? 'stay if they are outside the canary, and otherwise ' : ''}leave with a report or poll, once another PoP has headroom`;
-  return [createElement('p', {id: 'remaining', class: 'warning'}, `${formatNumber(viewerCount)} viewers remain on this drained PoP.`,
+  return [createElement('p', {id: 'remaining', class: 'warning'}, `${formatCount(viewerCount, 'viewer')} ${viewerCount === 1 ? 'remains' : 'remain'} on this drained PoP.`,
     passiveCount > 0 && ` ${formatNumber(passiveCount)} have passive players, which take no directive and stay until they rejoin or fail over.`,
     viewerCount > passiveCount && ` ${formatNumber(viewerCount - passiveCount)} ${otherCause}.`)];
 }
@@ -65,8 +69,8 @@ function renderRemainingViewers({freeze, mode}, {is_drained: isDrained, viewer_c
 const renderPopStates = (pops) => renderTable(['PoP', 'State', 'Viewers', 'Stalled'],
   pops.map((pop) => [renderLink('pop', pop.name), getPopState(pop), formatViewerCount(pop), formatPercent(pop.stall_ratio, 1)]), 'No PoP.', 2);
 
-/** @param {Breakdown} breakdown */
-const renderCohorts = (breakdown) => [renderHeading('Worst cohorts now'), renderTotal(breakdown),
+/** @param {Breakdown} breakdown @param {string} heading */
+const renderCohorts = (breakdown, heading = 'Worst cohorts now') => [renderHeading(heading), renderTotal(breakdown),
   renderGroups('cohort', breakdown.cohorts, describeAudience(breakdown.total.coverage, 'There are no viewers.'))];
 
 /** @param {Decision} decision */
@@ -102,15 +106,24 @@ async function loadCohort(cohort, atMs) {
     renderHeading(atMs === undefined ? 'Decisions' : `Decisions at ${formatTime(atMs)}`), ...decisions];
 }
 
+/** @param {string} region */
+const fetchRegionAudience = (region) => fetchJSON('v1/audience', {cohorts: `${escapeGlob(region)}/*/*`});
+
+/** The viewers of a failed PoP have moved, so one without viewers has the cohorts of its region. @param {Pop} pop */
+async function loadPopCohorts({name, region, viewer_count: viewerCount}) {
+  return viewerCount === 0 ? [renderNote('No viewer plays from this PoP now.'), ...renderCohorts(await fetchRegionAudience(region), `Worst cohorts of ${region} now`)] :
+    renderCohorts(await fetchJSON('v1/audience', {pop: name}));
+}
+
 /** Returns the present state of a PoP, provider, region or ISP. @param {Cluster} cluster @param {Detail} detail */
 async function loadPresentState(cluster, {kind, name}) {
   const pops = cluster.pops.filter((pop) => name === (kind === 'provider' ? pop.provider : kind === 'region' ? pop.region : pop.name));
   const glob = escapeGlob(name);
   switch (kind) {
     case 'pop':
-      return [renderHeading('State now'), ...pops.flatMap((pop) => [...renderRemainingViewers(cluster, pop), renderPopFigures(pop)]), ...renderCohorts(await fetchJSON('v1/audience', {pop: name}))];
+      return [renderHeading('State now'), ...pops.flatMap((pop) => [...renderRemainingViewers(cluster, pop), renderPopFigures(pop)]), ...(await Promise.all(pops.map(loadPopCohorts))).flat()];
     case 'region':
-      return [renderHeading('PoPs now'), renderPopStates(pops), ...renderCohorts(await fetchJSON('v1/audience', {cohorts: `${glob}/*/*`}))];
+      return [renderHeading('PoPs now'), renderPopStates(pops), ...renderCohorts(await fetchRegionAudience(name))];
     case 'isp':
       return renderCohorts(await fetchJSON('v1/audience', {cohorts: `*/${glob}/*`}));
     default:

@@ -32,7 +32,12 @@ export function updateChildren(parent, children) {
     const key = getKey(next);
     if (key !== undefined && key !== getKey(parent.childNodes[index])) {
       const earlier = [...parent.childNodes].slice(index).find((child) => getKey(child) === key);
-      parent.insertBefore(earlier ?? next.cloneNode(), parent.childNodes[index] ?? null);
+      if (earlier?.contains(document.activeElement)) {
+        // An element that moves loses the focus.
+        earlier.after(...[...parent.childNodes].slice(index, [...parent.childNodes].indexOf(earlier)));
+      } else {
+        parent.insertBefore(earlier ?? next.cloneNode(), parent.childNodes[index] ?? null);
+      }
     }
     const current = parent.childNodes[index];
     if (!current) {
@@ -71,6 +76,12 @@ export const renderNote = (text) => createElement('p', {class: 'note'}, text);
 /** @param {string} id @param {string} title @param {...Child} children */
 export const renderPanel = (id, title, ...children) => createElement('section', {id}, createElement('h2', {}, title), ...children);
 
+/** Keys a row by its links, so that the focus follows it to another position. @param {Child[]} cells @returns {Record<string, string>} */
+function buildRowAttributes(cells) {
+  const key = cells.map((cell) => cell instanceof HTMLAnchorElement ? cell.hash : '').join('');
+  return key ? {'data-key': key} : {};
+}
+
 /**
  * @param {string[]} headings
  * @param {Child[][]} rows
@@ -79,7 +90,7 @@ export const renderPanel = (id, title, ...children) => createElement('section', 
  */
 export function renderTable(headings, rows, emptyText, textColumnCount = 1) {
   /** @param {string} tag @param {Child[]} cells */
-  const renderRow = (tag, cells) => createElement('tr', {},
+  const renderRow = (tag, cells) => createElement('tr', buildRowAttributes(cells),
     ...cells.map((cell, index) => createElement(tag, {class: index < textColumnCount ? '' : 'number'}, cell)));
   return rows.length === 0 ? renderNote(emptyText) :
     createElement('table', {}, renderRow('th', headings), ...rows.map((cells) => renderRow('td', cells)));

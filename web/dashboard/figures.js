@@ -3,7 +3,7 @@
 import {listRuns, projectTime, renderChart, renderLine, renderTrend} from './chart.js';
 import {describeAge, describeAudience, describeBitrateSample, isCurrent} from './coverage.js';
 import {createElement, renderNote, renderPanel} from './dom.js';
-import {formatBitrate, formatDollars, formatNumber, formatPercent, formatRate, formatTime} from './format.js';
+import {formatBitrate, formatCount, formatDollars, formatNumber, formatPercent, formatRate, formatTime} from './format.js';
 import {findSample} from './series.js';
 
 /** @import {Cluster, Period, Sample} from './types.js' */
@@ -35,17 +35,20 @@ function renderSpend({budget, time, may_be_superseded: mayBeSuperseded}, samples
   const nextCap = budget.next_cap_dollars === budget.cap_dollars ? '' : `, next cap ${formatDollars(budget.next_cap_dollars)}`;
   const {spent_dollars: spent = 0, estimated_dollars: estimated = 0, forecast_dollars: forecast = 0} = budget;
   const isKnown = isCurrent(budget.coverage);
-  const unconfirmed = estimated > spent / 10 || forecast < spent && estimated > 0 ? `, ${formatDollars(estimated)} unconfirmed` : '';
+  // The spend is an upper bound, so the forecast of the bill can be below it.
+  const isRange = estimated > spent / 10 || forecast < spent && estimated > 0;
+  const range = `${isRange ? `${formatDollars(spent - estimated)} to ` : ''}${formatDollars(spent)}`;
   const lastKnown = budget.coverage.state === 'stale' ? `last ${formatDollars(spent)}, ` : '';
   const outlook = isKnown ? `forecast ${formatDollars(forecast)} (${formatPercent(forecast / budget.cap_dollars, 0)} of the cap)` :
     lastKnown + describeAge(budget.coverage, time);
   const {enforced_viewer_count: enforcedCount = 0, manifest_viewer_count: manifestCount = 0} = budget;
-  const limits = enforcedCount + manifestCount > 0 ? `; ${formatNumber(enforcedCount)} viewers enforced, ${formatNumber(manifestCount)} by manifest only` : '';
-  return renderPanel('spend', `Spend in this window${unconfirmed}`,
-    renderValue(isKnown ? `${formatDollars(spent)} of ${formatDollars(budget.cap_dollars)}` : 'unknown', budget.is_cap_pending || !isKnown ? 'warning' : ''),
+  const limits = enforcedCount + manifestCount > 0 ?
+    `; ${formatCount(enforcedCount, 'viewer')} enforced, ${formatNumber(manifestCount)} by shared playlists or a manifest` : '';
+  return renderPanel('spend', `Spend in this window${isRange && isKnown ? ', metered to bound' : ''}`,
+    renderValue(isKnown ? `${range} of ${formatDollars(budget.cap_dollars)}` : 'unknown', budget.is_cap_pending || !isKnown ? 'warning' : ''),
     renderNote(outlook + nextCap + limits),
     ...renderChart(listRuns(samples.filter((sample) => sample.time_ms > period.startMs + WINDOW_LAG_MS), SPEND.field, period, scale), period, `cap ${formatDollars(budget.cap_dollars)}`,
-      isKnown && renderLine('forecast', [[projectTime(period, Date.parse(time)), spent / scale], [1, forecast / scale]]),
+      isKnown && renderLine('forecast', [[projectTime(period, Date.parse(time)), Math.min(spent, forecast) / scale], [1, forecast / scale]]),
       renderLimit('target', budget.target_dollars), renderLimit('cap', budget.cap_dollars)));
 }
 
@@ -62,7 +65,7 @@ export function renderLiveFigures(cluster, samples, period) {
   const late = lateCount ? `; without ${formatNumber(lateCount)} of late logs` : '';
   const stallClass = (audience.stall_ratio ?? 0) >= HIGH_STALL_RATIO ? 'critical' : '';
   return createElement('div', {id: 'figures'},
-    renderFigure(STALLS, audience.stall_ratio, `${formatNumber(audience.stalled_count)} viewers${late}`, stallClass),
+    renderFigure(STALLS, audience.stall_ratio, formatCount(audience.stalled_count, 'viewer') + late, stallClass),
     renderFigure(BITRATE, audience.mean_bitrate_kbps, `${formatPercent(audience.premium_share, 1)} on premium paths${describeBitrateSample(audience)}`),
     renderFigure(VIEWERS, audience.viewer_count, `${formatNumber(cluster.waiting_count)} waiting to join${missing}${late}`),
     renderFigure(MOVES, cluster.moves_per_second, 'viewers changing PoP'),

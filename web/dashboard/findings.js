@@ -1,7 +1,7 @@
 // The lists of open findings and of incidents.
 
 import {createElement, renderNote, renderPanel, renderTable} from './dom.js';
-import {formatDate, formatDollars, formatDuration, formatNumber, formatTime} from './format.js';
+import {formatCount, formatDate, formatDollars, formatDuration, formatNumber, formatTime} from './format.js';
 import {buildHash, renderLink} from './route.js';
 
 /** @import {Cluster, Effects, Finding, Incident, Member} from './types.js' */
@@ -58,7 +58,7 @@ function describeBitrateChange({bitrate, bitrate_lost_kbps: lostKbps}) {
   if (!bitrate) {
     return `${change} (sample size unknown)`;
   }
-  const viewers = `${formatNumber(bitrate.viewer_count)} viewers`;
+  const viewers = formatCount(bitrate.viewer_count, 'viewer');
   return Math.abs(lostKbps) <= bitrate.variation_kbps ? `within its usual variation of ${formatNumber(bitrate.variation_kbps)} kbit/s (${viewers})` :
     `${change} (${viewers}, against the ${formatDuration(1000 * bitrate.baseline_seconds)} before)`;
 }
@@ -66,7 +66,8 @@ function describeBitrateChange({bitrate, bitrate_lost_kbps: lostKbps}) {
 /** @param {Incident['impact']} impact */
 function describeImpact(impact) {
   const missing = impact?.missing_count ? `, and up to about ${formatNumber(impact.missing_count)} that reached no edge` : '';
-  const affected = impact?.affected_count === undefined ? '' : `${formatNumber(impact.affected_count)} viewers affected${missing}. `;
+  const affected = impact?.affected_count === undefined ? '' :
+    `${impact.is_lower_bound ? 'At least ' : ''}${formatCount(impact.affected_count, 'viewer')} affected${missing}. `;
   const effects = impact?.effects;
   if (!effects) {
     return `${affected}Effects unknown.`;
@@ -74,7 +75,7 @@ function describeImpact(impact) {
   const {extra_dollars: extraDollars} = effects;
   const changes = `bitrate ${describeBitrateChange(effects)}, ` +
     `spend ${extraDollars === undefined ? 'unknown' : formatSign(extraDollars) + formatDollars(Math.abs(extraDollars))}`;
-  return `${affected}${formatNumber(effects.moved_count)} moves, ${formatNumber(effects.refused_count)} joiners refused, ` +
+  return `${affected}Meanwhile, from any cause: ${formatCount(effects.moved_count, 'move')}, ${formatCount(effects.refused_count, 'joiner')} refused, ` +
     `${formatDuration(1000 * effects.stalled_seconds)} stalled in total, ${changes}${effects.is_partial ? ' (incomplete data)' : ''}.`;
 }
 

@@ -5,6 +5,9 @@ const UNKNOWN = 'unknown';
 export const formatNumber = (value, digits = 0) =>
   value?.toLocaleString('en-US', {minimumFractionDigits: digits, maximumFractionDigits: digits}) ?? UNKNOWN;
 
+/** @param {number | undefined} count @param {string} noun Its plural must end in s. */
+export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? '' : 's'}`;
+
 /** @param {number | undefined} ratio @param {number} digits */
 export const formatPercent = (ratio, digits = 2) => ratio === undefined ? UNKNOWN : `${(100 * ratio).toFixed(digits)}%`;
 

@@ -151,7 +151,7 @@ export interface Incident {
   started_at: string;
   ended_at?: string;
   unconfirmed_since?: string;
-  impact?: {affected_count?: number; missing_count?: number; effects?: Effects};
+  impact?: {affected_count?: number; is_lower_bound?: boolean; missing_count?: number; effects?: Effects};
   late_viewer_count?: number;
   entries: (Member & {kind: string})[];
 }

@@ -19,11 +19,14 @@ func TestCeilingAndItsLimitAreThoseOfTheRequestedTime(t *testing.T) {
 	steps := []struct {
 		isIssued                                bool
 		deviceMaxKbps, targetKbps, expectedKbps uint32
+		plannedLimit                            message.Limit
 		expectedLimit                           string
 	}{
-		{true, 7800, 0, 5000, "the spend price"},
-		{true, 7800, 4200, 4200, "the PoP's capacity price"},
-		{false, 1100, 4200, 1100, "the device class's highest bitrate"},
+		{true, 7800, 0, 5000, message.Limit_LIMIT_BUDGET, "the spend price"},
+		{true, 7800, 4998, 4998, message.Limit_LIMIT_BUDGET, "the spend price"},
+		{true, 4800, 4700, 4700, message.Limit_LIMIT_DEVICE, "the spend price"},
+		{true, 7800, 3200, 3200, message.Limit_LIMIT_CAPACITY, "the PoP's capacity price"},
+		{false, 1100, 3200, 1100, message.Limit_LIMIT_CAPACITY, "the device class's highest bitrate"},
 	}
 	fileSystem := disk.New()
 	machine := controller.NewStateMachine(nil)
@@ -37,7 +40,7 @@ func TestCeilingAndItsLimitAreThoseOfTheRequestedTime(t *testing.T) {
 		record.TelemetryOldestMs = record.IssuedAtMs
 		if step.isIssued {
 			record.Changes = []*message.Lease{{
-				Pops: []uint32{0}, Weights: []uint32{1000}, CeilingsKbps: []uint32{5000}, Explanation: &message.Explanation{Limit: message.Limit_LIMIT_BUDGET},
+				Pops: []uint32{0}, Weights: []uint32{1000}, CeilingsKbps: []uint32{5000}, Explanation: &message.Explanation{Limit: step.plannedLimit},
 			}}
 		}
 		require.NoError(t, writer.Append(audit.Entry{Index: uint64(index + 1), Term: term, At: getRecordTime(index), Data: message.Encode(record)}))

@@ -149,14 +149,19 @@ type issue struct {
 }
 
 // computeCeiling returns the ceiling that binds the viewers on the path at index of the lease, and its limit. A lease
-// holds neither the device class's bound nor the PoP's capacity price, which the edges apply themselves.
+// holds neither the device class's bound nor the PoP's target, which the edges apply themselves.
 func (i issue) computeCeiling(index int) (kbps uint32, limit message.Limit) {
-	kbps, limit = i.lease.CeilingsKbps[index], i.lease.Explanation.GetLimit()
+	plannedLimit := i.lease.Explanation.GetLimit()
+	kbps, limit = i.lease.CeilingsKbps[index], plannedLimit
 	if i.deviceMaxKbps <= kbps {
 		kbps, limit = i.deviceMaxKbps, message.Limit_LIMIT_DEVICE
 	}
 	if targetKbps := findPopFigures(i.record.GetFigures(), i.lease.Pops[index]).GetTargetKbps(); targetKbps > 0 && targetKbps < kbps {
-		kbps, limit = targetKbps, message.Limit_LIMIT_CAPACITY
+		// A target follows the sum of the spend price and the capacity price. The planner has recorded whether the latter matters.
+		kbps, limit = targetKbps, plannedLimit
+		if limit == message.Limit_LIMIT_DEVICE || limit == message.Limit_LIMIT_OVERRIDE {
+			limit = message.Limit_LIMIT_BUDGET
+		}
 	}
 	return kbps, limit
 }

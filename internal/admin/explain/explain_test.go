@@ -104,7 +104,7 @@ func TestReadFindsTheDecisionInForceAndItsRecord(t *testing.T) {
 	}
 	reasons := strings.Join(explanation.Decisions[0].Reasons, "\n")
 	for _, expected := range []string{"bravo-1 has less capacity", "alpha-1. Its ceiling is bound by the spend price",
-		"Runner-up: cobalt-1, with a score 0.125 lower", "affords 4200 kbit/s", "bravo-1 fits its viewers at 900 kbit/s",
+		"Runner-up: cobalt-1, with a score 0.125 lower", "affords 4200 kbit/s", "900 kbit/s on bravo-1",
 		"up to 150% of their nominal size and 80% of its estimated capacity, with 40 viewers", "against the loss of bravo-1"} {
 		if !strings.Contains(reasons, expected) {
 			t.Errorf("the reasons lack %q:\n%s", expected, reasons)

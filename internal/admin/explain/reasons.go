@@ -12,13 +12,13 @@ import (
 
 // reasonTexts has POP in place of the path that a reason refers to.
 var reasonTexts = map[message.Reason]string{
-	message.Reason_REASON_STEADY:              "no path is impaired, and no viewer is asked to move",
+	message.Reason_REASON_STEADY:              "the latest measurements give no viewer a reason to move",
 	message.Reason_REASON_REBALANCE:           "viewers on POP gain more on another path than a move costs",
 	message.Reason_REASON_POP_CAPACITY:        "POP has less capacity than its viewers demand",
 	message.Reason_REASON_POP_SILENT_BROWNOUT: "POP delivers less than the capacity that it reports",
 	message.Reason_REASON_POP_FAILURE:         "requests to POP fail for all ISPs",
 	message.Reason_REASON_PEERING:             "POP is slow or fails for this ISP only",
-	message.Reason_REASON_LAST_MILE:           "the ISP is slow on every path, so a move gains nothing",
+	message.Reason_REASON_LAST_MILE:           "viewers of this ISP are slow on each provider that they use, so a move gains little",
 	message.Reason_REASON_OVERRIDE:            "an operator's override excludes POP",
 }
 
@@ -36,10 +36,16 @@ func listReasons(t *topology.Topology, l *message.Lease, figures *message.PlanFi
 	if l.Hold || why == nil {
 		return []string{"Reason: the cohort had no fresh reports, so it keeps its paths, and no ceiling or cost rises."}
 	}
-	best := t.Pops[why.BestPop].Name
+	best, reason, subject := t.Pops[why.BestPop].Name, why.Reason, why.SubjectPop
+	if index := slices.IndexFunc(l.Pops, func(pop uint32) bool {
+		return findPopFigures(figures, pop).GetState() == message.PopState_POP_STATE_FAILING
+	}); index >= 0 && reason == message.Reason_REASON_LAST_MILE {
+		// The viewers who leave a failed PoP are slow on their next paths.
+		reason, subject = message.Reason_REASON_POP_FAILURE, l.Pops[index]
+	}
 	reasons := []string{
 		fmt.Sprintf("Reason: %s. The cohort had about %d viewers.",
-			strings.Replace(reasonTexts[why.Reason], "POP", t.Pops[why.SubjectPop].Name, 1), why.ViewerCount),
+			strings.Replace(reasonTexts[reason], "POP", t.Pops[subject].Name, 1), why.ViewerCount),
 		fmt.Sprintf("Best path: %s. Its ceiling is bound by %s.", best, limitTexts[limit]),
 	}
 	if why.RunnerUpPop == why.BestPop {
@@ -54,8 +60,8 @@ func listReasons(t *topology.Topology, l *message.Lease, figures *message.PlanFi
 		return append(reasons, "The prices are in a pruned part of the log.")
 	}
 	pops := []uint32{why.BestPop, why.RunnerUpPop}
-	if why.Reason != message.Reason_REASON_STEADY && why.Reason != message.Reason_REASON_LAST_MILE && !slices.Contains(pops, why.SubjectPop) {
-		pops = append(pops, why.SubjectPop)
+	if reason != message.Reason_REASON_STEADY && reason != message.Reason_REASON_LAST_MILE && !slices.Contains(pops, subject) {
+		pops = append(pops, subject)
 	}
 	var prices, futures []string
 	for _, pop := range slices.Compact(pops) {
@@ -63,7 +69,7 @@ func listReasons(t *topology.Topology, l *message.Lease, figures *message.PlanFi
 		prices = append(prices, describeCapacityPrice(t.Pops[pop].Name, known))
 		futures = append(futures, describeFutures(t.Pops[pop].Name, known)...)
 	}
-	reasons = append(reasons, "Capacity prices: "+strings.Join(prices, "; ")+".")
+	reasons = append(reasons, "Capacity prices and the spend price give: "+strings.Join(prices, "; ")+".")
 	return append(reasons, futures...)
 }
 
@@ -76,9 +82,9 @@ func findPopFigures(figures *message.PlanFigures, pop uint32) *message.PopFigure
 }
 
 func describeCapacityPrice(name string, known *message.PopFigures) string {
-	price := name + " fits its viewers at any bitrate"
+	price := "any bitrate on " + name
 	if known.GetTargetKbps() > 0 {
-		price = fmt.Sprintf("%s fits its viewers at %d kbit/s", name, known.TargetKbps)
+		price = fmt.Sprintf("%d kbit/s on %s", known.TargetKbps, name)
 	}
 	if state := known.GetState(); state != message.PopState_POP_STATE_HEALTHY {
 		price += " (" + strings.ToLower(strings.TrimPrefix(state.String(), "POP_STATE_")) + ")"

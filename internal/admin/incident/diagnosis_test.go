@@ -76,9 +76,28 @@ func checkBlamedPops(t *testing.T, elapsed time.Duration, events []trueEvent, vi
 	}
 }
 
+// checkLastMileBlamesNoPop requires that no PoP is said to underdeliver in a region whose last mile has a finding.
+func checkLastMileBlamesNoPop(t *testing.T, elapsed time.Duration, view *status.Cluster) {
+	var regions []string
+	for _, kind := range []status.FindingKind{"last_mile", "pop_underdelivers"} {
+		for _, finding := range view.Findings {
+			for _, member := range finding.Members {
+				switch {
+				case finding.Kind != kind || !finding.ResolvedAt.IsZero() || !member.ResolvedAt.IsZero():
+				case kind == "last_mile":
+					regions = append(regions, member.Region)
+				case slices.Contains(regions, member.Region):
+					t.Fatalf("at %v, a fault of the last mile gives a healthy PoP the finding %q", elapsed, finding.Text)
+				}
+			}
+		}
+	}
+}
+
 func compareWithTrueEvents(t *testing.T, s *scenario.Scenario, events []trueEvent) {
 	origin, observers := observeLedgers(t, s, func(elapsed time.Duration, _ *engine.Simulation, observers []*ledgerObserver) {
 		checkBlamedPops(t, elapsed, events, observers[0].view)
+		checkLastMileBlamesNoPop(t, elapsed, observers[0].view)
 	})
 	incidents := observers[0].listIncidents()
 	for _, event := range events {

@@ -26,8 +26,11 @@ func (i *Incident) FormatImpact() string {
 		return unknownText
 	}
 	text := ""
+	if impact.IsLowerBound {
+		text = "at least "
+	}
 	if impact.AffectedCount != nil {
-		text = fmt.Sprintf("%d viewers affected; ", *impact.AffectedCount)
+		text += fmt.Sprintf("%d viewers affected; ", *impact.AffectedCount)
 	}
 	if impact.MissingCount > 0 {
 		text += fmt.Sprintf("up to about %d more that reached no edge; ", impact.MissingCount)
@@ -36,7 +39,7 @@ func (i *Incident) FormatImpact() string {
 	if effects == nil {
 		return text + unknownText
 	}
-	text += fmt.Sprintf("%d moves, %d joiners refused, %.0f s stalled, ", effects.MovedCount, effects.RefusedCount, effects.StalledSeconds)
+	text += fmt.Sprintf("meanwhile, from any cause: %d moves, %d joiners refused, %.0f s stalled, ", effects.MovedCount, effects.RefusedCount, effects.StalledSeconds)
 	text += formatBitrateChange(effects)
 	if effects.ExtraDollars == nil {
 		text += ", spend unknown"

@@ -27,11 +27,12 @@ const (
 // ViewerImpact is what an incident did to viewers.
 type ViewerImpact struct {
 	AffectedCount *int64   `json:"affected_count,omitempty" doc:"The viewers of the failed PoPs, ISPs or regions at the start. Absent for other causes."`
+	IsLowerBound  bool     `json:"is_lower_bound,omitempty" doc:"affected_count omits any ISP that is too small for a diagnosis."`
 	MissingCount  int64    `json:"missing_count,omitempty" doc:"About this many more had fallen silent on the failed PoPs, and were affected unless they had left."`
 	Effects       *Effects `json:"effects,omitempty" doc:"Absent while no data covers the incident."`
 }
 
-// Effects are measured over the incident's regions, or else the whole service, during its first 6 hours.
+// Effects are measured over the incident's regions, or else the whole service, during its first 6 hours. They include those of other causes.
 type Effects struct {
 	IsPartial       bool                  `json:"is_partial" doc:"Some edges did not report for some of the time, so the sums may be too low."`
 	MovedCount      int64                 `json:"moved_count"`
@@ -68,7 +69,7 @@ func (i *Incident) measureImpact(now time.Time, deployment *config.Deployment, f
 			effects.BitrateLostKbps = new(change.BeforeKbps - change.DuringKbps)
 		}
 	}
-	impact := &ViewerImpact{AffectedCount: i.countAffected(deployment, baseline), Effects: effects}
+	impact := &ViewerImpact{AffectedCount: i.countAffected(deployment, baseline), IsLowerBound: rules[i.Cause].scope == timeline.ScopeISP, Effects: effects}
 	for _, name := range i.listFailedNames() {
 		impact.MissingCount += i.findFirstEntry(name).MissingCount
 	}

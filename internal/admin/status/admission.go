@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"kiwara.example/steer/internal/base/numeric"
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/protocol/experience"
+	"kiwara.example/steer/internal/protocol/message"
 )
 
 // The causes for which joiners wait. Each is the subject of a finding.
@@ -56,20 +59,63 @@ func (d *diagnosis) checkMeters() {
 	d.addForAll(Warning, kindMeterDoubtful, "", "Byte counters fell, jumped, were stuck or disagreed with the players' reports", names)
 }
 
+// joinerSet counts the waiting joiners of several edges. The retries of one joiner can reach each of them.
+type joinerSet struct {
+	sessions experience.Sketch
+	// The result is between highestCount and totalCount, which are the maximum and the sum of the edges' counts.
+	highestCount, totalCount int64
+}
+
+func (s *joinerSet) addEdge(edge *message.EdgeStatus) {
+	s.sessions = s.sessions.BuildUnion(edge.GetWaitingSketch())
+	s.highestCount, s.totalCount = max(s.highestCount, edge.GetWaitingCount()), s.totalCount+edge.GetWaitingCount()
+}
+
+func (s *joinerSet) estimateCount() int64 {
+	return min(max(s.sessions.EstimateCount(), s.highestCount), s.totalCount)
+}
+
+// refusalCounter counts each refused joiner once, although every edge that its retries reach counts it as new.
+type refusalCounter struct {
+	// sessions has the joiners since the last time at which none waited. countedSum is their part that the views have counted.
+	sessions   experience.Sketch
+	countedSum float64
+}
+
+// removeRepeats lowers each RefusedPerSecond of cluster, whose waiting joiners are waiting.
+func (c *refusalCounter) removeRepeats(cluster *Cluster, waiting experience.Sketch) {
+	if waiting == nil {
+		*c = refusalCounter{}
+		return
+	}
+	c.sessions = c.sessions.BuildUnion(waiting)
+	newShare := min(1, numeric.DivideOrZero(max(0, float64(c.sessions.EstimateCount())-c.countedSum), cluster.Audience.RefusedPerSecond))
+	cluster.Audience.RefusedPerSecond *= newShare
+	c.countedSum += cluster.Audience.RefusedPerSecond
+	for index := range cluster.Regions {
+		cluster.Regions[index].RefusedPerSecond *= newShare
+	}
+	for index := range cluster.ISPAudiences {
+		cluster.ISPAudiences[index].RefusedPerSecond *= newShare
+	}
+}
+
 // checkJoiners names the cause for which many joiners wait, or for which an edge admits none of its few.
 func (d *diagnosis) checkJoiners() {
 	waitingCount := d.cluster.WaitingCount
 	areManyWaiting := waitingCount >= minStalledCount &&
 		numeric.DivideOrZero(waitingCount, d.cluster.Audience.ViewerCount+waitingCount) >= highStallRatio
-	countByCause := map[string]int64{}
+	joinersByCause := map[string]*joinerSet{}
 	for _, id := range d.Settings.Topology.ListNodes(config.RoleEdge) {
 		edge := d.getLiveStatus(id).GetEdge()
 		if edge.GetWaitingCount() > 0 && (areManyWaiting || !edge.HasRecentArrival) {
-			countByCause[d.findWaitingCause(id, edge.HasUnpaidArrival)] += edge.WaitingCount
+			cause := d.findWaitingCause(id, edge.HasUnpaidArrival)
+			joinersByCause[cause] = cmp.Or(joinersByCause[cause], &joinerSet{})
+			joinersByCause[cause].addEdge(edge)
 		}
 	}
-	for _, cause := range slices.Sorted(maps.Keys(countByCause)) {
-		count := countByCause[cause]
+	for _, cause := range slices.Sorted(maps.Keys(joinersByCause)) {
+		count := joinersByCause[cause].estimateCount()
 		text := causeTexts[cause]
 		ledger := d.getLiveStatus(topology.NodeID(d.cluster.Budget.Leader)).GetLedger()
 		if fromMs := ledger.GetLimitingCapFromMs(); cause == causeMoney && fromMs != 0 {

@@ -3,14 +3,9 @@ package status
 import "kiwara.example/steer/internal/config"
 
 // listChannels returns the audience of every channel, worst first.
-func (s *Snapshot) listChannels() (groups []Group) {
+func (s *Snapshot) listChannels(counts HeadcountByKey) (groups []Group) {
 	t := s.Settings.Topology
-	edges := t.ListNodes(config.RoleEdge)
-	counts := HeadcountByKey{}
-	for _, id := range edges {
-		counts.AddAll(s.getLiveStatus(id).GetEdge().GetChannels())
-	}
-	coverage := s.measureCoverage(edges)
+	coverage := s.measureCoverage(t.ListNodes(config.RoleEdge))
 	for id := range t.Channels {
 		group := Group{t.Channels[id].Name, NewAudience(counts[uint32(id)])}
 		group.Coverage = coverage

@@ -153,7 +153,7 @@ var evidenceByKind = map[FindingKind]evidence{
 	kindPeering: evidenceShards, kindLastMile: evidenceShards, kindISPSlow: evidenceShards, kindShardLeaderless: evidenceShards, kindHalted: evidenceShards,
 	kindTelemetryStale: evidenceShards, kindBudgetUnconfirmed: evidenceShards,
 	kindPopReportsUnusable: evidencePops, kindMeterDoubtful: evidenceSpend, kindCapPending: evidenceSpend,
-	kindCapExceeded: evidenceSpend, kindUncontrolledSpend: evidenceSpend,
+	kindCapExceeded: evidenceSpend, kindCapLimitsBitrate: evidenceSpend, kindUncontrolledSpend: evidenceSpend,
 }
 
 // listUnknown names the parts of cluster whose present state is unknown.

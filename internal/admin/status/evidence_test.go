@@ -238,3 +238,32 @@ func TestBriefGapInTheReportsIsNoOutage(t *testing.T) {
 	requireOpenSeverity(t, f.playSeconds(5), kindPopSilent, "")
 	requireOpenSeverity(t, f.playSeconds(2), kindPopSilent, Critical)
 }
+
+func TestViewersOfAKilledEdgeCountOnce(t *testing.T) {
+	f := newPopFixture(t)
+	edges := f.Settings.Topology.ListNodes(config.RoleEdge)
+	killed, peer := f.Statuses[edges[0]], f.Statuses[edges[1]]
+	killed.Edge.Steered = killed.Edge.Regions[0]
+	f.playSeconds(1)
+	killedAtMs := killed.CreatedAtMs
+	for second := range 6 {
+		f.Now += clock.Second
+		if peer.CreatedAtMs = int64(f.Now); second > 0 {
+			peer.Edge = killed.Edge
+		}
+		cluster := f.monitor.Observe(f.Snapshot)
+		if cluster.Audience.ViewerCount != 300 || cluster.Regions[0].ViewerCount != 300 {
+			t.Errorf("%d ms after the kill, the audience is %+v, expected 300 viewers", int64(f.Now)-killedAtMs, cluster.Audience)
+		}
+	}
+}
+
+func TestCapThatPaysForTheCommitmentsIsNotPending(t *testing.T) {
+	f := newFixture(t)
+	window := f.Settings.Topology.Windows.WindowAt(f.Now)
+	limit, _ := f.Settings.GetCap(window)
+	f.getFirstStatus(config.RoleLedger).Ledger = &message.LedgerStatus{Leading: true, Window: int64(window), IsCapPending: true, CommittedMicros: int64(limit / 2)}
+	if findings := listFindings(f.advanceSeconds(1), kindCapPending); len(findings) > 0 {
+		t.Errorf("the findings are %+v, expected none", findings)
+	}
+}

@@ -17,6 +17,9 @@ const (
 	highUnmeasuredShare = 0.05
 	// highUncontrolledShare is the share of the cap from which spend that no directive limits is a risk to it.
 	highUncontrolledShare = 0.8
+	// The cap limits the bitrate once it pays for under lowBitrateShare of the top rung, and until it pays for recoveredBitrateShare.
+	lowBitrateShare       = 0.5
+	recoveredBitrateShare = 0.6
 )
 
 // Severity orders findings.
@@ -48,6 +51,7 @@ const (
 	kindLedgerLeaderless     FindingKind = "ledger_leaderless"
 	kindHalted               FindingKind = "halted"
 	kindCapPending           FindingKind = "cap_pending"
+	kindCapLimitsBitrate     FindingKind = "cap_limits_bitrate"
 	kindCapExceeded          FindingKind = "cap_exceeded"
 	kindUncontrolledSpend    FindingKind = "uncontrolled_spend"
 	kindFrozen               FindingKind = "frozen"
@@ -75,7 +79,7 @@ var FindingKinds = []FindingKind{
 	kindShardUnderReplicated, kindNodeUnready, kindFilesNotLoaded, kindNodeSilent, kindSettingsOutdated, kindStalls,
 	kindPopReportsUnusable, kindMeterDoubtful, kindNodeRestarting, kindNodeRestarted, KindJoinsRejected, KindCertificateExpiring,
 	kindJoinersWaiting, kindTelemetryLost, kindStandbyMissing, kindStatusUnknown, kindRemovalPending,
-	kindRestartUnsafe, kindAudienceDropped, KindPlaylistsUnshared, KindEdgeFull,
+	kindRestartUnsafe, kindAudienceDropped, KindPlaylistsUnshared, KindEdgeFull, kindCapLimitsBitrate,
 }
 
 // Finding is something that an operator should know.
@@ -116,6 +120,8 @@ type diagnosis struct {
 	// earlierFindings are those of the previous view.
 	earlierFindings []Finding
 	links           linkTracker
+	// unprovenPops have a low estimate of their capacity, which the slow downloads of an impaired last mile explain.
+	unprovenPops []string
 
 	popTrends, regionTrends trends
 	// isCongested is set during congestion of the whole service.

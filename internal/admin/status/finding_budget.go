@@ -46,10 +46,11 @@ func (d *diagnosis) checkLedger() {
 		}
 	}
 	if budget.IsCapPending {
-		d.add(Warning, kindCapPending, "", "The cap of %s is pending: %s is spent or committed; the lowest possible cap is %s",
+		d.add(Warning, kindCapPending, "", "The cap of %s is pending: up to %s is spent or committed; the lowest possible cap is %s",
 			FormatDollars(budget.CapDollars), FormatDollars(budget.CommittedDollars), FormatDollars(budget.LowestCapDollars))
 	}
 	d.checkExcessSpend()
+	d.checkAffordedBitrate()
 	d.checkUncontrolledSpend()
 	if freeze := d.cluster.Freeze; freeze.IsFrozen {
 		d.add(Warning, kindFrozen, "", "Steering is frozen by %s: %s", freeze.Author, freeze.Reason)
@@ -69,6 +70,22 @@ func (d *diagnosis) checkExcessSpend() {
 	case budget.SpentDollars > budget.CapDollars && !budget.IsCapPending:
 		d.add(Critical, kindCapExceeded, "", "The spend counts as %s of a cap of %s, so nobody is admitted in this window; no meter confirms %s of it",
 			FormatDollars(budget.SpentDollars), FormatDollars(budget.CapDollars), FormatDollars(budget.EstimatedDollars))
+	}
+}
+
+func (d *diagnosis) checkAffordedBitrate() {
+	t, budget := d.Settings.Topology, d.cluster.Budget
+	var deviceKbps float64
+	for _, device := range t.Deployment.DeviceClasses {
+		deviceKbps = max(deviceKbps, float64(device.MaxKbps))
+	}
+	topKbps, minShare := min(deviceKbps, float64(t.TopKbps)), lowBitrateShare
+	if d.isOpen(kindCapLimitsBitrate, "") {
+		minShare = recoveredBitrateShare
+	}
+	if kbps := max(budget.TargetKbps, float64(t.LowestKbps)); budget.TargetKbps > 0 && kbps < minShare*topKbps && d.cluster.Audience.ViewerCount > 0 {
+		d.addWithMagnitude(topKbps-kbps, Notice, kindCapLimitsBitrate, "", "The cap of %s holds the ceilings at %.0f of %.0f kbit/s",
+			FormatDollars(budget.CapDollars), kbps, topKbps)
 	}
 }
 

@@ -40,10 +40,13 @@ func newSample(cluster *Cluster) Sample {
 // canary comparison. The zero value is ready to use. It is not safe for concurrent use.
 type Monitor struct {
 	timeline []Sample
-	findings []Finding
-	links    linkTracker
-	starts   startHistory
-	drops    map[string]dropDetector
+	// headcounts are those of the last view.
+	headcounts *headcounts
+	refusals   refusalCounter
+	findings   []Finding
+	links      linkTracker
+	starts     startHistory
+	drops      map[string]dropDetector
 	// lateAudiences is keyed by the index of the provider.
 	lateAudiences map[int]LateAudience
 	lostPeaks     []*message.CapacityPeak
@@ -57,7 +60,13 @@ type Monitor struct {
 // Observe returns the view for snapshot. Call it about once per nodestatus.Interval.
 func (m *Monitor) Observe(snapshot *Snapshot) *Cluster {
 	totals := snapshot.sumEdges()
+	if last := m.headcounts; last != nil && totals.hasOverdueEdge && totals.all.ViewerCount > last.all.ViewerCount && snapshot.Now-last.countedAt < nodestatus.MaxAge {
+		// The overdue edge may have died. Its peers then count its viewers too.
+		totals.headcounts = last
+	}
+	m.headcounts = totals.headcounts
 	cluster := snapshot.buildCluster(totals)
+	m.refusals.removeRepeats(cluster, totals.joiners.sessions)
 	m.updateComparisons(totals, cluster, findSteeringRank(snapshot.Settings))
 	if m.starts == nil {
 		m.starts = startHistory{}

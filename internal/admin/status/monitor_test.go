@@ -122,9 +122,11 @@ func TestEveryFindingHasAnAlert(t *testing.T) {
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yaml")
 	require.NoError(t, err)
 	// Rules on other metrics cover these kinds. No action helps against kindLastMile or kindISPSlow until viewers stall.
+	// A cap that limits the bitrate works as it should.
 	exempt := []FindingKind{
 		kindPopFailing, kindPopSilent, kindPopCapacityLost, kindPopUnderdelivers, "pop_reports_unusable", kindFrozen, kindAudienceDropped, kindLastMile, kindISPSlow,
 		kindNodeSilent, kindNodeRestarted, kindNodeUnready, kindShardUnderReplicated, kindSettingsAhead, kindSettingsOutdated, "certificate_expiring",
+		"cap_limits_bitrate",
 	}
 	for _, kind := range FindingKinds {
 		if !slices.Contains(exempt, kind) && !strings.Contains(string(rules), fmt.Sprintf("kind=%q", kind)) {

@@ -37,6 +37,6 @@ func TestRefusalsOfAllRegionsCountForTheService(t *testing.T) {
 	f := newFixture(t)
 	f.getFirstStatus(config.RoleEdge).Edge = &message.EdgeStatus{Regions: []*message.Headcount{{RefusedCount: 70}, {Key: 1, RefusedCount: 9}}}
 	if count := f.advanceSeconds(1).Audience.RefusedPerSecond; count != 79 {
-		t.Errorf("%d refusals, expected 79", count)
+		t.Errorf("%v refusals, expected 79", count)
 	}
 }

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"slices"
 	"time"
 
 	"kiwara.example/steer/internal/config"
@@ -70,6 +71,9 @@ func (d *diagnosis) checkPops(peakByPop map[int]*message.CapacityPeak) {
 			}
 		}
 	}
+	if index := slices.IndexFunc(d.findings, func(f Finding) bool { return f.Kind == kindLastMile }); index >= 0 && len(d.unprovenPops) > 0 {
+		d.findings[index].Text += "; their downloads also lower the estimated capacity of " + config.FormatNames(d.unprovenPops)
+	}
 	for _, provider := range d.Settings.Topology.Deployment.Providers {
 		if silent := silentByProvider[provider.Name]; len(silent) > 0 {
 			headline := "PoPs of " + provider.Name + " are not reporting, and admit no viewer"
@@ -79,6 +83,12 @@ func (d *diagnosis) checkPops(peakByPop map[int]*message.CapacityPeak) {
 			d.addForMembers(Notice, kindPopSilent, provider.Name, "Drained PoPs of "+provider.Name+" are not reporting", plannedByProvider[provider.Name])
 		}
 	}
+}
+
+// hasEvidentFinding reports whether the previous view had an open finding of kind about subject, and that was above a notice.
+func (d *diagnosis) hasEvidentFinding(kind FindingKind, subject string) bool {
+	earlier := d.findOpenFinding(kind, subject)
+	return earlier != nil && earlier.Severity != Notice
 }
 
 // wasSilentInService reports whether pop fell silent before it was drained. A drain repairs nothing, so that finding stays.
@@ -138,6 +148,9 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) *Fin
 		}
 		d.addWithMagnitude(1-ofPeak, severity, kindPopCapacityLost, pop.Name, "%s reports %.0f%% of its earlier capacity", pop.Name, 100*ofPeak).
 			setMembers("PoPs of "+pop.Provider+" report a loss of capacity", member)
+	case ofReported < lowCapacityRatio && d.links.hasImpairment(pop.Region, "") && !d.hasEvidentFinding(kindPopUnderdelivers, pop.Name):
+		d.unprovenPops = append(d.unprovenPops, pop.Name)
+		return nil
 	case ofReported < lowCapacityRatio:
 		if !d.isOpen(kindPopUnderdelivers, pop.Name) {
 			member.Since = recent.fallingSince

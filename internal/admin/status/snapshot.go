@@ -17,6 +17,7 @@ import (
 
 const (
 	maxListedCount = 10
+	maxTimelyAge   = 3 * nodestatus.Interval / 2
 	// maxReplicaDelay allows for the replicas' status messages being up to nodestatus.MaxAge apart.
 	maxReplicaDelay = 2 * nodestatus.MaxAge
 )
@@ -53,13 +54,21 @@ func (s *Snapshot) findNewestFreeze() (newest *message.Freeze) {
 
 // audienceTotals is the sum over the live edges.
 type audienceTotals struct {
+	*headcounts
+	arms           []*message.ArmSamples
+	movesPerSecond map[[2]uint32]float64
+	joiners        joinerSet
+	isPartial      bool
+	// hasOverdueEdge means that a live status is older than maxTimelyAge.
+	hasOverdueEdge bool
+}
+
+// headcounts is the viewers of all live edges at countedAt.
+type headcounts struct {
+	countedAt              clock.Millis
 	all                    message.Headcount
-	arms                   []*message.ArmSamples
 	regions, pops, cohorts HeadcountByKey
-	isps, shards           HeadcountByKey
-	movesPerSecond         map[[2]uint32]float64
-	waitingCount           int64
-	isPartial              bool
+	isps, shards, channels HeadcountByKey
 }
 
 // HeadcountByKey sums the headcounts of regions, PoPs or cohorts.
@@ -98,11 +107,14 @@ func (m HeadcountByKey) ListCohorts(t *topology.Topology, maxCount int, measureC
 }
 
 func (s *Snapshot) sumEdges() *audienceTotals {
-	totals := &audienceTotals{regions: HeadcountByKey{}, pops: HeadcountByKey{}, cohorts: HeadcountByKey{},
-		isps: HeadcountByKey{}, shards: HeadcountByKey{}, movesPerSecond: map[[2]uint32]float64{}}
+	totals := &audienceTotals{movesPerSecond: map[[2]uint32]float64{}, headcounts: &headcounts{
+		countedAt: s.Now, regions: HeadcountByKey{}, pops: HeadcountByKey{}, cohorts: HeadcountByKey{},
+		isps: HeadcountByKey{}, shards: HeadcountByKey{}, channels: HeadcountByKey{},
+	}}
 	for _, id := range s.Settings.Topology.ListNodes(config.RoleEdge) {
 		edge := s.getLiveStatus(id).GetEdge()
 		totals.isPartial = totals.isPartial || edge == nil || edge.IsRecounting || edge.IsStarting
+		totals.hasOverdueEdge = totals.hasOverdueEdge || edge != nil && s.Now-clock.Millis(s.Statuses[id].CreatedAtMs) > maxTimelyAge
 		totals.all.Add(edge.GetSteered())
 		totals.all.Add(edge.GetUnsteered())
 		if edge.GetArms() != nil {
@@ -112,8 +124,9 @@ func (s *Snapshot) sumEdges() *audienceTotals {
 		totals.pops.AddAll(edge.GetPops())
 		totals.isps.AddAll(edge.GetIsps())
 		totals.shards.AddAll(edge.GetShards())
+		totals.channels.AddAll(edge.GetChannels())
 		totals.cohorts.AddAll(edge.GetWorstCohorts())
-		totals.waitingCount += edge.GetWaitingCount()
+		totals.joiners.addEdge(edge)
 		for _, move := range edge.GetMoves() {
 			totals.movesPerSecond[[2]uint32{move.FromPop, move.ToPop}] += numeric.DivideOrZero(1000*move.Count, edge.IntervalMs)
 		}
@@ -132,10 +145,10 @@ func (s *Snapshot) buildCluster(totals *audienceTotals) *Cluster {
 	cluster := &Cluster{
 		Time: s.Now.Time(), Source: string(s.Self), SettingsVersion: s.Settings.Version, Freeze: NewFreeze(s.findNewestFreeze()),
 		MayBeSuperseded: s.MayBeSuperseded, Mode: t.Deployment.Steering.Mode, CanaryShare: t.Deployment.Steering.CanaryShare,
-		Audience: NewAudience(&totals.all), IsPartial: totals.isPartial, WaitingCount: totals.waitingCount,
+		Audience: NewAudience(&totals.all), IsPartial: totals.isPartial, WaitingCount: totals.joiners.estimateCount(),
 		Budget: s.buildBudget(money.Rate(totals.all.SpendRate)), Pops: s.buildPops(totals.pops),
 		WorstCohorts: totals.cohorts.ListCohorts(t, maxListedCount, s.measureCoverage), Moves: []Move{}, Overrides: ListOverrides(s.Now, s.Settings),
-		Nodes: s.buildNodes(), Shards: s.buildShards(totals.shards), Channels: s.listChannels(), ISPs: t.Deployment.ISPs,
+		Nodes: s.buildNodes(), Shards: s.buildShards(totals.shards), Channels: s.listChannels(totals.channels), ISPs: t.Deployment.ISPs,
 	}
 	for id, region := range t.Regions {
 		cluster.Regions = append(cluster.Regions, Group{region.Name, NewAudience(totals.regions[uint32(id)])})
@@ -219,10 +232,12 @@ func (s *Snapshot) buildBudget(spendRate money.Rate) Budget {
 	}
 	spent := money.Micros(ledger.GetSpentMicros())
 	committed := money.Micros(ledger.GetCommittedMicros())
+	// The status of the leader may precede a higher cap in s.Settings.
+	isCapPending := ledger.GetIsCapPending() && committed > limit
 	return Budget{
 		WindowStart: windows.StartOf(window).Time(), WindowEnd: end.Time(), Leader: string(leader),
 		CapDollars: limit.Dollars(), TargetDollars: target.Dollars(), NextCapDollars: nextLimit.Dollars(),
-		SpentDollars: spent.Dollars(), CommittedDollars: committed.Dollars(), IsCapPending: ledger.GetIsCapPending(),
+		SpentDollars: spent.Dollars(), CommittedDollars: committed.Dollars(), IsCapPending: isCapPending,
 		EstimatedDollars: min(spent, money.Micros(ledger.GetEstimatedMicros())+s.computeFinalEstimate(window)).Dollars(),
 		OverheadDollars:  money.Micros(ledger.GetOverheadMicros()).Dollars(),
 		LowestCapDollars: money.Micros(ledger.GetLowestCapMicros()).Dollars(), TargetKbps: ledger.GetTargetKbps(),

@@ -24,7 +24,7 @@ func newFigures(audience status.Audience, movesPerSecond float64) Figures {
 	return Figures{
 		Viewers: float64(audience.ViewerCount), StalledViewers: float64(audience.StalledCount),
 		BitrateSumKbps: audience.MeanBitrateKbps * float64(audience.ViewerCount-audience.StalledCount),
-		DollarsPerHour: audience.DollarsPerHour, MovesPerSecond: movesPerSecond, RefusedPerSecond: float64(audience.RefusedPerSecond),
+		DollarsPerHour: audience.DollarsPerHour, MovesPerSecond: movesPerSecond, RefusedPerSecond: audience.RefusedPerSecond,
 	}
 }
 

@@ -116,6 +116,9 @@ func (d *Draft) SetCap(capDollars float64, targetDollars *float64, fromNextWindo
 	if fromNextWindow {
 		_, remaining = budget.SplitSchedule(end)
 		budget.Schedule = append([]config.ScheduledCap{{From: end, CapDollars: capDollars, TargetDollars: target}}, remaining...)
+		if capDollars < budget.CapDollars {
+			d.Notes = append(d.Notes, "joiners may wait from now on, because the lower cap must pay for each one who plays on until then")
+		}
 	} else {
 		budget.CapDollars = capDollars
 		budget.TargetDollars = target

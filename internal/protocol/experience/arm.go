@@ -1,10 +1,6 @@
 package experience
 
 import (
-	"encoding/binary"
-
-	"github.com/cespare/xxhash/v2"
-
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/nodestatus"
@@ -32,9 +28,7 @@ type Arm struct {
 
 // AddSession counts one second of session, whose path has price.
 func (a *Arm) AddSession(session *nodestatus.Session, price money.Price) {
-	var id [8]byte
-	binary.LittleEndian.PutUint64(id[:], session.ID)
-	hash := xxhash.Sum64(id[:])
+	hash := hashSession(session.ID)
 	group := &a.Groups[hash%GroupCount]
 	stateSeconds, bitrateSeconds := group[StateSeconds], group[BitrateSeconds]
 	group.AddSession(session, price, 1)
@@ -65,8 +59,8 @@ func (a *Arm) AddSample(sample *message.ArmSample, seconds float64) {
 	for index, value := range sample.GroupTotals {
 		a.Groups[index/totalCount][index%totalCount] += float64(value) * seconds
 	}
-	a.StateSessions = a.StateSessions.buildUnion(sample.StateSketch)
-	a.BitrateSessions = a.BitrateSessions.buildUnion(sample.BitrateSketch)
+	a.StateSessions = a.StateSessions.BuildUnion(sample.StateSketch)
+	a.BitrateSessions = a.BitrateSessions.BuildUnion(sample.BitrateSketch)
 }
 
 // SumGroups returns the totals of the whole arm.

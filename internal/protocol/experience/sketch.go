@@ -1,8 +1,11 @@
 package experience
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -14,6 +17,15 @@ const (
 // seen counts once. nil is the empty sketch.
 type Sketch []byte
 
+// AddSession adds the session with the identifier id.
+func (s *Sketch) AddSession(id uint64) { s.add(hashSession(id)) }
+
+func hashSession(id uint64) uint64 {
+	var encoded [8]byte
+	binary.LittleEndian.PutUint64(encoded[:], id)
+	return xxhash.Sum64(encoded[:])
+}
+
 func (s *Sketch) add(hash uint64) {
 	if *s == nil {
 		*s = make(Sketch, sketchSize)
@@ -22,8 +34,8 @@ func (s *Sketch) add(hash uint64) {
 	*register = max(*register, byte(bits.TrailingZeros64(hash>>sketchBits)+1))
 }
 
-// buildUnion returns the sketch of the sessions of s and other, and modifies neither.
-func (s Sketch) buildUnion(other Sketch) Sketch {
+// BuildUnion returns the sketch of the sessions of s and other, and modifies neither.
+func (s Sketch) BuildUnion(other Sketch) Sketch {
 	if len(other) != sketchSize {
 		return s
 	}

@@ -739,6 +739,8 @@ type EdgeStatus struct {
 	Unsteered    *Headcount   `protobuf:"bytes,5,opt,name=unsteered,proto3" json:"unsteered,omitempty"`
 	// waiting_count is the number of joiners that have no path yet.
 	WaitingCount int64 `protobuf:"varint,6,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
+	// waiting_sketch is the experience.Sketch of those joiners, whose retries reach other edges too.
+	WaitingSketch []byte `protobuf:"bytes,211,opt,name=waiting_sketch,json=waitingSketch,proto3" json:"waiting_sketch,omitempty"`
 	// moves are those of the last interval_ms.
 	Moves           []*MoveCount `protobuf:"bytes,7,rep,name=moves,proto3" json:"moves,omitempty"`
 	IntervalMs      int64        `protobuf:"varint,8,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
@@ -841,6 +843,13 @@ func (x *EdgeStatus) GetWaitingCount() int64 {
 		return x.WaitingCount
 	}
 	return 0
+}
+
+func (x *EdgeStatus) GetWaitingSketch() []byte {
+	if x != nil {
+		return x.WaitingSketch
+	}
+	return nil
 }
 
 func (x *EdgeStatus) GetMoves() []*MoveCount {
@@ -2015,7 +2024,7 @@ const file_status_proto_rawDesc = "" +
 	"\tMoveCount\x12\x19\n" +
 	"\bfrom_pop\x18\x01 \x01(\rR\afromPop\x12\x15\n" +
 	"\x06to_pop\x18\x02 \x01(\rR\x05toPop\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x03R\x05count\"\xae\a\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\"\xd6\a\n" +
 	"\n" +
 	"EdgeStatus\x12*\n" +
 	"\aregions\x18\x01 \x03(\v2\x10.steer.HeadcountR\aregions\x12$\n" +
@@ -2024,6 +2033,7 @@ const file_status_proto_rawDesc = "" +
 	"\asteered\x18\x04 \x01(\v2\x10.steer.HeadcountR\asteered\x12.\n" +
 	"\tunsteered\x18\x05 \x01(\v2\x10.steer.HeadcountR\tunsteered\x12#\n" +
 	"\rwaiting_count\x18\x06 \x01(\x03R\fwaitingCount\x12&\n" +
+	"\x0ewaiting_sketch\x18\xd3\x01 \x01(\fR\rwaitingSketch\x12&\n" +
 	"\x05moves\x18\a \x03(\v2\x10.steer.MoveCountR\x05moves\x12\x1f\n" +
 	"\vinterval_ms\x18\b \x01(\x03R\n" +
 	"intervalMs\x12)\n" +
