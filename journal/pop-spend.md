@@ -26,17 +26,19 @@ These were judged by reasoning, and not built.
 
 - A resume's estimate is replaced, but its excess is not refunded. In the tests, the counted spend is then up to 14% above the bill.
 - That estimate can hide one PoP's overhead that only its logs show, up to the other PoPs' part of it.
-- `restore_misdates_a_backlog`: the baselines do not say whether a still counter was stuck or idle, and a restored ledger has neither the reports nor, at first, the lines of that time.
-  So a backlog counts after the boundary, and repeated lines count before it too.
 - A counter that stands still for under 23 s and omits those bytes is taken for a failed PoP. Only logs then show them.
 - If logs without `log_delay` begin where a counter ends for good, `steer spend` shows the higher of the two. The charges still bound the spend.
 
 ## The seeded test
 
 `TestSpendCoversTheBillAndCountsEachByteOnce` draws eleven kinds of source for each of three PoPs, late readings and logs, upgrades, restores, retirements, outages of the ledger and repeated deliveries.
-A change of keys reaches the ledger as a repeated delivery; the edge's tests cover the identity of lines. Its first run on the new design found two faults in 40 seeds, both in `steer spend`:
+After a change of keys, every line arrives again under another PoP. Its first run on the new design found two faults in 40 seeds, both in `steer spend`:
 a restore lost the gap before a first reading, and lines later than `log_delay` stayed outside any gap if their PoP then went idle.
-Some hundred seeds found [a late counter's stall](bugs/late-stall-at-a-boundary.md), the known issue below, and a spend just under the bill after an upgrade: the stored bound plus the new liabilities had left out the time without a ledger.
+Some hundred seeds found [a late counter's stall](bugs/late-stall-at-a-boundary.md), [a backlog in two windows](bugs/backlog-counts-in-two-windows.md), and a spend just under the bill after an upgrade: the stored bound plus the new liabilities had left out the time without a ledger.
+
+The test at first allowed 0.98 to 1.01 of the bill. Its own changes of source lost up to a second of bytes, which no source showed, and that tolerance hid [a real loss](bugs/first-readings-overlap-logs.md).
+The sources now overlap for 3 s, and `steer spend` must equal the bill to 1 in 100 million. The new change of keys found [misdated lines](bugs/repeats-misdate-another-pop.md), and 300 seeds [an omission of an upgrade](bugs/upgrade-omits-held-ceilings.md).
+A PoP whose sources lack some of its bytes is only required not to exceed its bill there. The spend that enforces the cap must never be below the bill, and stays an upper bound.
 
 ## Leads that were tried
 

@@ -41,6 +41,10 @@ func (m *meter) decodeFormerSpend(committed *message.MeterState) {
 		pop.charges = pop.charges.add(newSum(pop.getMeteredAt(), m.checkpoint, encoded.EstimateMicros))
 		// The last sales stand in for the time of the upgrade, as for any outage.
 		pop.usage.soldRate = pop.charges.computeMeanRate(m.checkpoint-m.getLookback(), m.checkpoint)
+		if readAt := pop.getReadAt(); readAt != 0 && readAt < m.checkpoint-ratePeriod {
+			// No shard has sold the ceilings that the players then still hold, and late readings remove the margin of the older charges.
+			pop.charges = pop.charges.add(estimate{from: m.checkpoint - clock.Second, until: m.checkpoint, cost: pop.usage.soldRate.FractionalCostOver(m.model.CeilingLength)})
+		}
 		for _, displaced := range encoded.Displaced {
 			unattributed = append(unattributed, estimate{
 				from: clock.Millis(displaced.UntilMs - displaced.LengthMs), until: clock.Millis(displaced.UntilMs), cost: money.Fractional(displaced.Micros),

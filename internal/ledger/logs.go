@@ -41,6 +41,9 @@ func (m *meter) recordLogs(now clock.Millis, logs *linesample.Set) {
 			m.addPopSpend(key.Window, added)
 			m.fillGaps(key)
 		}
+		if isOpen && int(key.Pop) < len(t.Pops) {
+			m.redateByLogs(key)
+		}
 	}
 	for id := range topology.PopID(len(m.pops)) {
 		if delay := m.findLogDelay(id); delay != 0 {

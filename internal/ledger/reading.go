@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -60,10 +61,16 @@ func (m *meter) applyReadings(id topology.PopID) {
 				next.CumulativeRequests = previous.CumulativeRequests
 			}
 		case isNewCounter:
-			gap := m.beginGap(id, from, until)
-			pop.readings, pop.stalledSince, pop.stuckFrom = nil, 0, 0
+			// An earlier leader may have stopped before it committed a reading. The gap then ends with the first of those.
+			chain := []*message.MeterReading{next}
+			if from == 0 {
+				chain = append(slices.DeleteFunc(pop.earlierReadings, func(r *message.MeterReading) bool { return r.MeteredAtMs >= next.MeteredAtMs }), next)
+			}
+			gap := m.beginGap(id, from, clock.Millis(chain[0].MeteredAtMs))
+			pop.readings, pop.earlierReadings, pop.stalledSince, pop.stuckFrom = nil, nil, 0, 0
 			m.applyReset(id, from, previous, next)
 			m.recordGap(gap, true)
+			m.replayReadings(id, chain, until)
 		default:
 			cost := m.computeHighestCost(id, from, until, previous, next)
 			gap := m.beginGap(id, pop.getRisenAt(), until)
@@ -97,10 +104,6 @@ func (m *meter) applyReset(id topology.PopID, from clock.Millis, previous, next 
 	m.pops[id].shortfall = 0
 	switch {
 	case from == 0:
-		// An earlier leader may have stopped before it committed a reading.
-		earlier := slices.DeleteFunc(m.pops[id].earlierReadings, func(r *message.MeterReading) bool { return r.MeteredAtMs >= next.MeteredAtMs })
-		m.replayReadings(id, append(earlier, next), until)
-		m.pops[id].earlierReadings = nil
 	case countsFromZero(previous, next):
 		cost := m.computeHighestCost(id, from, until, nil, next)
 		m.recordProviderSpend(id, from, until, nil, next)
@@ -294,6 +297,8 @@ func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis,
 	if rest.isBound {
 		m.pops[id].implausibleAt = m.checkpoint
 	}
+	// The increment may be the backlog of a stall.
+	earliest := min(from, cmp.Or(clock.Millis(previous.GetStalledSinceMs()), m.pops[id].stalledSince, from))
 	for from < until {
 		window := max(windows.WindowAt(from), windows.WindowAt(until-1)-retainedWindowCount)
 		price, priceUntil := m.terms.findPriceAt(id, from)
@@ -306,6 +311,7 @@ func (m *meter) recordProviderSpend(id topology.PopID, from, until clock.Millis,
 		m.addPopSpend(window, &message.PopSpend{
 			Pop: uint32(id), MeteredBytes: part.untilBytes - part.fromBytes, MeteredRequests: part.untilRequests - part.fromRequests, MeteredMicros: int64(part.computeCost(price)),
 		})
+		m.recordUndatedBytes(id, window, earliest, until, part.untilBytes-part.fromBytes)
 		from, rest = end, later
 	}
 }

@@ -229,7 +229,7 @@ func TestBacklogFromBeforeARestoreDoesNotCountInTheNextWindow(t *testing.T) {
 	requireWithin(t, "counted spend / bill", w.computeCountedRatio(), 1, 1.2)
 }
 
-// The lost log had dated the backlog by the players' reports. The baselines put it after the window's start, and the lines before.
+// The lost log had dated the backlog by the players' reports. The baselines put it after the window's start, until the lines correct that.
 func TestRestoreReportsABacklogOnce(t *testing.T) {
 	w := newSourcesWorld(t, 1, 5*time.Minute)
 	w.setSources(true, true)
@@ -244,7 +244,24 @@ func TestRestoreReportsABacklogOnce(t *testing.T) {
 	w.repeatLogs()
 	w.viewers = nil
 	w.runUntil(400)
-	require.ExpectedFailure(t, "restore_misdates_a_backlog", `bill is 1\.`, checkRange("reported spend / bill", w.computeReportedRatio(0), 0.99, 1.01))
+	requireWithin(t, "reported spend / bill", w.computeReportedRatio(0), 1, 1)
+}
+
+func TestLogsAddToACounterWhoseFirstReadingsNoLeaderCommitted(t *testing.T) {
+	w := newSourcesWorld(t, 1, 5*time.Minute)
+	w.setSources(false, true)
+	w.runUntil(100)
+	w.stopLedger(w.ledgers[0])
+	w.setSources(true, true)
+	w.runUntil(103)
+	w.setSources(true, false)
+	w.runUntil(130)
+	w.startLedger(w.ledgers[0])
+	w.runUntil(150)
+	w.repeatLogs()
+	w.viewers = nil
+	w.runUntil(200)
+	requireWithin(t, "reported spend / bill", w.computeReportedRatio(0), 1, 1)
 }
 
 func TestLogLinesPayTheFeeOfTheirTime(t *testing.T) {
@@ -353,5 +370,15 @@ func TestLogWhoseDelaysVaryAdmitsNoPassivePlayersBeyondTheCap(t *testing.T) {
 				t.Errorf("DoubtfulMeterPops is %v, expected none", pops)
 			}
 		})
+	}
+}
+
+func TestUpgradeBehindALateMeterCountsTheEarlierCeilings(t *testing.T) {
+	w := newSourcesWorld(t, 241, 5*time.Minute)
+	w.setSources(true, false)
+	w.pops[0].extraDelay = 30 * clock.Second
+	w.runUntil(166)
+	for w.upgradeFrom("a8c4d8d"); w.getSecond() < 220; w.runUntil(w.getSecond() + 1) {
+		requireWithin(t, "counted spend / bill", w.computeCountedRatio(), 1, 1.05)
 	}
 }

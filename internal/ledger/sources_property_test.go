@@ -22,8 +22,14 @@ const (
 	audienceEndSecond    = 590
 )
 
+// roundingError is a few bytes of a PoP's bill.
+const roundingError = 1e-8
+
 // counterTimeoutSeconds is the time without a reading after which a PoP's log becomes its meter.
 const counterTimeoutSeconds = 1200
+
+// overlapSeconds is how long a PoP has both sources when one replaces the other, so that each byte is in one of them.
+const overlapSeconds = 3
 
 // drawnEvent is a change at a second after origin, or as soon as the previous one has ended.
 type drawnEvent struct {
@@ -36,9 +42,8 @@ type drawnEvent struct {
 type drawnRun struct {
 	*sourcesWorld
 	events []drawnEvent
-	// hasCompleteSource means that the sources of a PoP together show all its bytes. hasLateBacklog means that a stall has spanned two windows.
-	hasCompleteSource, hasLateBacklog [3]bool
-	hasLostLog                        bool
+	// hasCompleteSource means that the sources of a PoP together show all its bytes.
+	hasCompleteSource [3]bool
 	// settlingSeconds is the time after the audience's end by which all readings and logs count.
 	settlingSeconds float64
 }
@@ -79,7 +84,6 @@ func (r *drawnRun) drawSources(id int) {
 			addEvent(from+60, kind, func() {
 				if r.skipBytes(id, pop.distortCounter(0)); kind == "backlog" {
 					pop.distortCounter, r.hasCompleteSource[id] = nil, true
-					r.hasLateBacklog[id] = from/sourcesWindowSeconds != int(r.getSecond())/sourcesWindowSeconds
 				}
 			})
 		})
@@ -94,11 +98,18 @@ func (r *drawnRun) drawSources(id int) {
 		addEvent(second+r.random.IntN(200), "end of log_delay", func() { r.setLogDelay(id, 0) })
 	case "logs, then counter":
 		sources.postsLogs, pop.extraDelay, r.hasCompleteSource[id] = true, 0, true
-		addEvent(second, kind, func() { sources.postsLogs, pop.isSilent = false, false })
+		addEvent(second, kind, func() { pop.isSilent = false; r.runUntil(r.getSecond() + overlapSeconds); sources.postsLogs = false })
 	case "counter, then log_delay":
 		r.settlingSeconds = counterTimeoutSeconds
 		sources.postsLogs, pop.extraDelay, r.hasCompleteSource[id] = false, 0, true
-		addEvent(second, kind, func() { sources.postsLogs, pop.isSilent = true, true; setLogDelay() })
+		addEvent(second, kind, func() {
+			sources.postsLogs = true
+			r.runUntil(r.getSecond() + overlapSeconds)
+			pop.isSilent = true
+			setLogDelay()
+			// A restore would lose a change that no other node holds yet.
+			r.runUntil(r.getSecond() + 2)
+		})
 	}
 	r.t.Logf("PoP %d: %s; readings %d ms late; logs: %t, %d ms late", id, kind, pop.extraDelay, sources.postsLogs, sources.logLag)
 }
@@ -124,7 +135,7 @@ func (r *drawnRun) drawFaults() {
 		var backup *disk.Disk
 		second := r.drawSecond()
 		r.addEvent(r.random.IntN(second-5), "backup", func() { backup = r.backUp(); r.runUntil(r.getSecond() + 3) })
-		r.addEvent(second, "restore", func() { r.restoreAndResume(backup); r.hasLostLog = true })
+		r.addEvent(second, "restore", func() { r.restoreAndResume(backup) })
 	}
 	for range r.random.IntN(3) {
 		length := float64(r.random.IntN(30))
@@ -136,6 +147,7 @@ func (r *drawnRun) drawFaults() {
 		})
 	}
 	r.addEvent(r.drawSecond(), "repeated logs", r.repeatLogs)
+	r.addEvent(r.drawSecond(), "change of keys", r.repeatLogsUnderOtherKeys)
 }
 
 func (r *drawnRun) checkCountedSpend() {
@@ -181,16 +193,11 @@ func TestSpendCoversTheBillAndCountsEachByteOnce(t *testing.T) {
 			r.repeatLogs()
 			r.runUntil(r.getSecond() + r.settlingSeconds)
 			for id := range r.pops {
-				lowest, highest := 0.0, 1.01
+				lowest := 0.0
 				if r.hasCompleteSource[id] {
-					// A leader that dies as a log takes over loses the last readings before it.
-					lowest = 0.98
+					lowest = 1 - roundingError
 				}
-				if r.hasLostLog && r.hasLateBacklog[id] && r.sources[id].postsLogs {
-					// This is the known issue restore_misdates_a_backlog.
-					highest = 1.2
-				}
-				requireWithin(t, fmt.Sprint("reported spend / bill of PoP ", id), r.computeReportedRatio(id), lowest, highest)
+				requireWithin(t, fmt.Sprint("reported spend / bill of PoP ", id), r.computeReportedRatio(id), lowest, 1+roundingError)
 			}
 		})
 	}

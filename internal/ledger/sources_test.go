@@ -75,7 +75,7 @@ func (w *sourcesWorld) deliverLines() {
 	for id := range w.sources {
 		s := &w.sources[id]
 		if byteCount := w.pops[id].byteCount - s.loggedBytes; s.postsLogs && byteCount > 0 {
-			line := linesample.Line{Hash: w.random.Uint64(), ByteCount: byteCount, OffsetMs: uint32(w.now - windows.StartOf(w.getWindow()))}
+			line := linesample.Line{Hash: w.random.Uint64(), ByteCount: byteCount, ArrivalRank: linesample.Unranked, OffsetMs: uint32(w.now - windows.StartOf(w.getWindow()))}
 			s.lines = append(s.lines, keyedLine{line, linesample.Key{Window: w.getWindow(), Pop: topology.PopID(id)}, w.now})
 		}
 		s.loggedBytes = w.pops[id].byteCount
@@ -92,6 +92,20 @@ func (w *sourcesWorld) repeatLogs() {
 	for id := range w.sources {
 		w.sources[id].deliveredCount = 0
 	}
+}
+
+// repeatLogsUnderOtherKeys delivers each line once more, and then as an edge does that takes it for the next PoP's after a change of keys.
+func (w *sourcesWorld) repeatLogsUnderOtherKeys() {
+	w.repeatLogs()
+	w.runUntil(w.getSecond() + 3)
+	for id, s := range w.sources {
+		for _, line := range s.lines[:s.deliveredCount] {
+			if line.key.Pop = topology.PopID((id + 1) % len(w.sources)); line.at < w.now-s.logLag-2*clock.Second {
+				w.sendLogDelivery(w.edges[0].name, line.key, []linesample.Line{line.Line})
+			}
+		}
+	}
+	w.runUntil(w.getSecond() + step.Seconds())
 }
 
 func (w *sourcesWorld) attachBaselines(payload proto.Message) {

@@ -41,6 +41,16 @@ func (x *lineIndex) findHolder(hash uint64, pop topology.PopID) (found holder, e
 	return holder{}, false
 }
 
+// isRepeat reports whether the line with hash, which pop holds, counts for another PoP.
+func (x *lineIndex) isRepeat(hash uint64, pop topology.PopID) bool {
+	line := x.shared[hash]
+	if line == nil {
+		return false
+	}
+	own, _ := x.findHolder(hash, pop)
+	return slices.ContainsFunc(line.holders, func(h holder) bool { return h.precedes(own) })
+}
+
 // setHolder adds or replaces the holder of line with the PoP of added.
 func (x *lineIndex) setHolder(line Line, added holder) {
 	if x.single == nil {

@@ -123,7 +123,11 @@ func (s *Set) CountLines(key Key) int64 {
 // EstimateShareBefore returns the share of the bytes of key that were requested less than offset after its window's start.
 func (s *Set) EstimateShareBefore(key Key, offset clock.Millis) float64 {
 	var earlierBytes, allBytes float64
-	for line := range s.getTotal(key).lines.listWeightedLines {
+	total := s.getTotal(key)
+	for line := range total.lines.listWeightedLines {
+		if total.samples.lines.isRepeat(line.Hash, key.Pop) {
+			continue
+		}
 		allBytes += float64(line.ByteCount)
 		if clock.Millis(line.OffsetMs) < offset {
 			earlierBytes += float64(line.ByteCount)
@@ -136,13 +140,15 @@ func (s *Set) EstimateShareBefore(key Key, offset clock.Millis) float64 {
 func (s *Set) FindNewestTime(pop topology.PopID, windows topology.BudgetWindows) (newestAt clock.Millis) {
 	var newest *keyedTotal
 	for window, w := range s.windows {
-		if total := w.totals[pop]; total != nil && (newest == nil || window > newest.Window) {
+		if total := w.totals[pop]; total != nil && (newest == nil || window > newest.Window) && total.sumOwnBytes() > 0 {
 			newest = total
 		}
 	}
 	if newest != nil {
 		for _, line := range newest.lines.ListLines() {
-			newestAt = max(newestAt, windows.StartOf(newest.Window)+numeric.RoundUp(clock.Millis(line.OffsetMs), clock.Second))
+			if !newest.samples.lines.isRepeat(line.Hash, pop) {
+				newestAt = max(newestAt, windows.StartOf(newest.Window)+numeric.RoundUp(clock.Millis(line.OffsetMs), clock.Second))
+			}
 		}
 	}
 	return newestAt

@@ -96,3 +96,13 @@ func TestWindowOfAnEarlierReleaseStaysTextHashedAndOwnsItsLines(t *testing.T) {
 		t.Errorf("the sums are %v, and the last text-hashed window is %v", sums, peer.NewReceipt(0, 0))
 	}
 }
+
+func TestRepeatsOfAnotherPopDateNoBytes(t *testing.T) {
+	repeated, own := []Line{{Hash: 1, ByteCount: 900, OffsetMs: 1000}, {Hash: 2, ByteCount: 900, OffsetMs: 9000}}, []Line{{Hash: 3, ByteCount: 100, OffsetMs: 5000}}
+	ledger := deliverLines(0, 1, repeated, 2)
+	mergeSet(ledger, deliverLines(1, 2, append(own, repeated...), 3))
+	share, newestAt := ledger.EstimateShareBefore(Key{Pop: 1}, 2000), ledger.FindNewestTime(1, topology.BudgetWindows{Length: 60_000})
+	if share != 0 || newestAt != 5000 {
+		t.Errorf("the share before 2000 ms is %v and the newest time %d, expected 0 and 5000", share, newestAt)
+	}
+}

@@ -1765,9 +1765,12 @@ type PopSpend struct {
 	// bound_micros is the PoP's part of WindowSpend.bound_micros. Earlier releases lack it.
 	BoundMicros int64 `protobuf:"varint,6,opt,name=bound_micros,json=boundMicros,proto3" json:"bound_micros,omitempty"`
 	// gaps is in ascending order. The metered fields include theirs.
-	Gaps          []*CounterGap `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gaps []*CounterGap `protobuf:"bytes,7,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// These parts of metered_bytes are dated by an estimate, and may be the previous and the next window's.
+	PossiblyEarlierBytes int64 `protobuf:"varint,8,opt,name=possibly_earlier_bytes,json=possiblyEarlierBytes,proto3" json:"possibly_earlier_bytes,omitempty"`
+	PossiblyLaterBytes   int64 `protobuf:"varint,9,opt,name=possibly_later_bytes,json=possiblyLaterBytes,proto3" json:"possibly_later_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PopSpend) Reset() {
@@ -1861,6 +1864,20 @@ func (x *PopSpend) GetGaps() []*CounterGap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *PopSpend) GetPossiblyEarlierBytes() int64 {
+	if x != nil {
+		return x.PossiblyEarlierBytes
+	}
+	return 0
+}
+
+func (x *PopSpend) GetPossiblyLaterBytes() int64 {
+	if x != nil {
+		return x.PossiblyLaterBytes
+	}
+	return 0
 }
 
 // CounterGap is an interval whose bytes a PoP's counter may lack, so its log lines count.
@@ -2466,7 +2483,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0echannel_micros\x18> \x03(\x03R\rchannelMicros\x12,\n" +
 	"\x11provider_requests\x18\xac\x02 \x03(\x03R\x10providerRequests\x124\n" +
 	"\rdeclared_pops\x18\x06 \x03(\v2\x0f.steer.PopSpendR\fdeclaredPops\x12/\n" +
-	"\x13unattributed_micros\x18\b \x01(\x03R\x12unattributedMicrosJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xd0\x02\n" +
+	"\x13unattributed_micros\x18\b \x01(\x03R\x12unattributedMicrosJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xb8\x03\n" +
 	"\bPopSpend\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12#\n" +
 	"\rmetered_bytes\x18\x02 \x01(\x03R\fmeteredBytes\x12%\n" +
@@ -2476,7 +2493,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x10metered_requests\x18\xac\x02 \x01(\x03R\x0fmeteredRequests\x12(\n" +
 	"\x0flogged_requests\x18\xad\x02 \x01(\x03R\x0eloggedRequests\x12!\n" +
 	"\fbound_micros\x18\x06 \x01(\x03R\vboundMicros\x12%\n" +
-	"\x04gaps\x18\a \x03(\v2\x11.steer.CounterGapR\x04gaps\"\xfd\x01\n" +
+	"\x04gaps\x18\a \x03(\v2\x11.steer.CounterGapR\x04gaps\x124\n" +
+	"\x16possibly_earlier_bytes\x18\b \x01(\x03R\x14possiblyEarlierBytes\x120\n" +
+	"\x14possibly_later_bytes\x18\t \x01(\x03R\x12possiblyLaterBytes\"\xfd\x01\n" +
 	"\n" +
 	"CounterGap\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x19\n" +
