@@ -108,6 +108,18 @@ func TestDashboard(t *testing.T) {
 	p.saveScreenshot("cohort.png")
 	p.run(chromedp.Click(chromedp.CSS("#detail .close")))
 
+	// The focused link moves from the last row to the first.
+	p.run(chromedp.Evaluate[chromedp.Void](`import('./dashboard/dom.js').then(({createElement, renderTable, updateChildren}) => {
+		const parent = document.body.appendChild(createElement('div', {}));
+		const render = (names) => updateChildren(parent, [renderTable(['Name'], names.map((name) => [createElement('a', {href: '#' + name}, name)]), '')]);
+		render(['a', 'b', 'c']);
+		parent.querySelector('tr:last-child a').focus();
+		render(['c', 'b', 'a']);
+		window.focusedRow = document.activeElement.innerText + document.activeElement.closest('tr')?.rowIndex;
+		parent.remove();
+	}); undefined`))
+	p.waitFor("window.focusedRow === 'c1'")
+
 	const markup = `<img src=x onerror=alert(1)>`
 	o.deployment.Providers = append(o.deployment.Providers, config.Provider{Name: "<b>" + markup, PricePerGB: o.deployment.Providers[0].PricePerGB})
 	o.deployment.Pops = append(o.deployment.Pops, config.Pop{Name: markup, Provider: "<b>" + markup, Region: "r01"})
