@@ -207,6 +207,8 @@ func newGeneratedPackager(t *testing.T, seed int) *generatedPackager {
 	g.topology.Deployment.SharedPlaylists.StreamMaps = []string{"streams.json"}
 	g.topology.Deployment.SharedPlaylists.PublicationDelay = time.Duration(g.draw(3, "delay")-1) * 300500 * time.Microsecond
 	g.fallback, g.server.skipsVariantReads = g, true
+	// Which worker takes a request depends on the scheduler, so all must start together.
+	g.server.packager.oldSizes.workerInterval = 0
 	return g
 }
 

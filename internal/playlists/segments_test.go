@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestOversizedSegmentIsListedAtALowerRungOnAnyServer(t *testing.T) {
@@ -54,4 +55,20 @@ func TestSegmentIsNotListedBeforeItsSizeIsKnown(t *testing.T) {
 	f.expectURIs("init.mp4 2.m4s 3.m4s")
 	close(release)
 	f.expectURIs("init.mp4 2.m4s 3.m4s low/init.mp4 low/4.m4s")
+}
+
+// A burst of connections overflows a small listen queue, and then the first viewer gets no playlist.
+func TestFastPackagerGetsFewRequestsForSizesAtOnce(t *testing.T) {
+	runLiveFixture(t, func(t *testing.T, f *liveFixture) {
+		f.startedAt, f.windowLength = time.Now().Add(-time.Hour), 60
+		var activeCount atomic.Int64
+		f.fallback = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			defer activeCount.Add(-1)
+			if count := activeCount.Add(1); count > maxNewSizeRequestCount+2 {
+				t.Errorf("%d requests run at once", count)
+			}
+			time.Sleep(time.Millisecond)
+		})
+		f.expectPlayback(time.Second)
+	})
 }

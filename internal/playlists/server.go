@@ -67,7 +67,7 @@ func NewServer(getTopology func() *topology.Topology, requestSchedule func(group
 	// Otherwise most requests for a DVR window's sizes would need a handshake.
 	transport.MaxIdleConnsPerHost = 2 * maxSizeRequestCount
 	s.packager.client = http.Client{Transport: transport, Timeout: readTimeout}
-	s.packager.oldSizes.maxWorkerCount = maxSizeRequestCount
+	s.packager.oldSizes.maxWorkerCount, s.packager.oldSizes.workerInterval = maxSizeRequestCount, oldSizeWorkerInterval
 	s.capacity.slots = newSlots()
 	return s
 }

@@ -24,6 +24,8 @@ const (
 	// maxNewSizeRequestCount can overflow a small server's listen queue, which costs a second.
 	newSegmentCount        = 8
 	maxNewSizeRequestCount = 4
+	// oldSizeWorkerInterval avoids such a burst for the older ones. A packager that answers at once then gets few requests at a time.
+	oldSizeWorkerInterval = 20 * time.Millisecond
 	// uploadTimeout is the time by which a segment may reach the origin after the playlist that lists it.
 	uploadTimeout = 2 * time.Second
 )
@@ -31,6 +33,8 @@ const (
 // sizeQueue runs requests for sizes in their order, so one playlist is complete before the next one's start.
 type sizeQueue struct {
 	maxWorkerCount int
+	// workerInterval is the time between the first requests of two workers.
+	workerInterval time.Duration
 	// length is the number of sizes that it has yet to read.
 	length atomic.Int64
 
@@ -43,8 +47,10 @@ func (q *sizeQueue) addTask(task func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.tasks = append(q.tasks, task); q.workerCount < q.maxWorkerCount {
+		delay := time.Duration(q.workerCount) * q.workerInterval
 		q.workerCount++
 		go func() {
+			time.Sleep(delay)
 			for task := q.takeTask(); task != nil; task = q.takeTask() {
 				task()
 			}

@@ -15,7 +15,10 @@ An edge that has served playlists for 30 s without a 503 for sizes answers 500, 
 **A whole stream** that nobody had requested for a minute kept the bug, as did a standby that replaced the edges. A 507 in place of unread sizes had been rejected, because it would stop all players for as long as a standby takes to read them.
 Reading every stream of the maps would cost each edge about 0.05 cores for each 4 h window. Now the edges tell the standby which streams they serve, it reads those in advance, and no server lists a segment whose size it has not read.
 
-That costs the packager one more reader. The first viewer of an unused stream gets 507 on all variants but the lowest while the sizes are read: 1.1 s for 1,700 segments at a `HEAD` of 20 ms. So do all players if the standby has just started and no edge answers.
+That costs the packager one more reader. The first viewer of an unused stream gets 507 on all variants but the lowest while the sizes are read: 1.4 s for 1,700 segments at a `HEAD` of 20 ms. So do all players if the standby has just started and no edge answers.
 Behind a packager that takes 0.6 s, a new standby answers its third request in place of its second.
+
+That first gave a 507 to every first request of a window of 15 or 60 segments behind Python's `http.server`, in 10 runs of 10: a burst of requests for sizes overflowed its listen queue, which the standby had hidden.
+The workers for older sizes now start 20 ms apart, and those requests take at most 0.14 s.
 
 **Tests.** `TestUnusedVariantOfAStreamInUseIsServedAtOnce`, `TestUnusedStreamGetsNo503FromAStartedEdge`, `TestFirstViewerOfAnUnusedStreamKeepsItsURIs`, `TestStandbyListsALongWindowOfItsEdgesAtOnce`.
