@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/protocol/group"
+	"kiwara.example/steer/internal/protocol/lease"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/player"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -18,6 +19,23 @@ type shardGroups struct {
 	log group.Log
 	// requests is replaced, never modified, because heartbeats share it.
 	requests []*message.GroupRequest
+}
+
+// isHolding reports whether the origins have stopped waiting for the next record, and list new segments under the last ceilings.
+func (g *shardGroups) isHolding(now clock.Millis) bool {
+	return g.log.GetCompleteUntil() != 0 && now >= g.log.GetCompleteUntil()+group.MaxDecisionWait
+}
+
+// applyUpdate ignores an update whose first new decision applies to segments that have been listed without it. The leader cancels that
+// decision after MaxDecisionWait unless another edge has it, and its earlier batches expire with their nonces.
+func (g *shardGroups) applyUpdate(now clock.Millis, update *message.GroupUpdate) {
+	index := slices.IndexFunc(update.GetDecisions(), func(next *message.GroupDecision) bool { return next.Sequence > g.log.GetSequence() })
+	if index >= 0 && g.isHolding(now) && !update.Decisions[index].IsFinal {
+		if age := now - clock.Millis(update.Decisions[index].EffectiveAtMs); age >= 0 && age < group.MaxDecisionWait+lease.NonceLifetime {
+			return
+		}
+	}
+	g.log.Apply(update)
 }
 
 // appendGroupPosition adds the groups of shard to heartbeat, if it has any.
@@ -34,7 +52,7 @@ func (l *leaseTable) appendGroupPosition(now clock.Millis, heartbeat *message.Ed
 }
 
 // RequestSchedule returns the decisions for a playlist that pop requests for the group id. It is incomplete for all times if
-// the edge has none, or if it has missed some that a peer has.
+// the edge has none, or if it has missed some that a peer has or may have.
 func (e *Edge) RequestSchedule(now clock.Millis, id group.ID, pop topology.PopID) group.Schedule {
 	groups := &e.leases.groups[id.Shard]
 	isRequested := func(request *message.GroupRequest) bool {
@@ -43,7 +61,7 @@ func (e *Edge) RequestSchedule(now clock.Millis, id group.ID, pop topology.PopID
 	if !slices.ContainsFunc(groups.requests, isRequested) {
 		groups.requests = append(slices.Clip(groups.requests), &message.GroupRequest{Pop: uint32(pop), Device: uint32(id.Device), RequestedAtMs: int64(now)})
 	}
-	if e.isBehindPeer(now, id.Shard) {
+	if e.isBehindPeer(now, id.Shard) || groups.isHolding(now) && !e.peers.isInformed(now) {
 		return group.Schedule{}
 	}
 	return groups.log.GetSchedule(now, pop)

@@ -228,7 +228,7 @@ func (l *leaseTable) apply(now clock.Millis, batch *message.Batch) bool {
 	}
 	l.install(batch)
 	l.batches[position.Shard] = batch
-	l.groups[position.Shard].log.Apply(batch.Groups)
+	l.groups[position.Shard].applyUpdate(now, batch.Groups)
 	l.appliedAt = now
 	l.dueTimes[position.Shard] = now + clock.FromDuration(l.topology.Deployment.Policy.Period)
 	if l.observer != nil {

@@ -18,6 +18,8 @@ const (
 	healthInterval = clock.Second / 2
 	// suspicionTimeout replaces cutOffTimeout for a session that waits for an admission token, and so loses nothing by a move.
 	suspicionTimeout clock.Millis = 750
+	// contactTimeout is a silence, or a time without a tick, that is well below group.MaxDecisionWait and above two healthIntervals.
+	contactTimeout clock.Millis = 1250
 )
 
 // peerTracker exchanges the edge's health with the other edges of its regions. readiness.go compares them.
@@ -29,6 +31,8 @@ type peerTracker struct {
 	// siblings is the state of the other edges at the last tick.
 	siblings []sibling
 	sentAt   clock.Millis
+	// contactSince is the time since which the edge has run and heard other nodes without a gap, or 0. updatedAt is its last tick.
+	contactSince, updatedAt clock.Millis
 	readiness
 	// hasWrongClock is the last argument of SetWrongClock.
 	hasWrongClock bool
@@ -120,10 +124,24 @@ func (p *peerTracker) updateSiblings(now clock.Millis) {
 	}
 }
 
+// updateContact takes the time of the last answer of a pop-agent.
+func (p *peerTracker) updateContact(now, grantedAt clock.Millis) {
+	isHeard := func(other peer) bool { return now-other.receivedAt <= contactTimeout }
+	hasContact := len(p.peers)+len(p.relays) == 0 || now-grantedAt <= contactTimeout || slices.ContainsFunc(p.peers, isHeard) || slices.ContainsFunc(p.relays, isHeard)
+	trackSince(&p.contactSince, now, hasContact && now-p.updatedAt <= contactTimeout)
+	p.updatedAt = now
+}
+
+// isInformed reports whether the edge would know by now of a sibling that is ahead. It would not just after a pause or a partition.
+func (p *peerTracker) isInformed(now clock.Millis) bool {
+	return p.contactSince != 0 && now-p.contactSince >= contactTimeout && now-p.updatedAt <= contactTimeout
+}
+
 // exchangeHealth compares the edge, which reaches the roles of own, with its siblings, and tells them its state.
 func (e *Edge) exchangeHealth(now clock.Millis, own health) {
 	p, grantedPops := e.peers, e.tokens.listGrantedPops(now)
 	p.updateSiblings(now)
+	p.updateContact(now, e.tokens.acceptedAt)
 	p.updateStart(now, own)
 	if p.handover.isDraining {
 		own = health{}
