@@ -16,6 +16,7 @@ With one threshold and the usual margin of 4%, a group changed its rung every fe
 |---|---|---|---|
 | No such limit | 153 / 3,419 / 2.12 | 460 / 3,391 / 2.10 | 745 / 3,872 / 2.18 |
 | 90%, 80% | 166 / 3,399 / 2.12 | 275 / 3,031 / 2.01 | 483 / 3,436 / 2.07 |
+| **95%, 85%** | | 318 / 3,091 / 2.03 | 437 / 3,516 / 2.09 |
 | 100%, 90% | | 348 / 3,155 / 2.04 | 495 / 3,607 / 2.12 |
 
 A small audience's groups are uneven, so a cut to 100% would leave some PoPs above their capacity.
