@@ -228,7 +228,8 @@ func (l *SpendLimiter) issue(now clock.Millis, c *SessionCharge, p *Proposal, o 
 		// A gate serves an idle session until ReducedUntil. A module player asks the edge before it resumes.
 		grant.IdleUntil = max(grant.IdleUntil, grant.ReducedUntil)
 	}
-	c.idleUntil = clock.Stamp(max(c.idleUntil.Expand(now), grant.IdleUntil))
+	// The ledger reserves a silent floor by its recent terms, so a shorter idle time replaces a longer one.
+	c.idleUntil = clock.Stamp(grant.IdleUntil)
 	return grant
 }
 
