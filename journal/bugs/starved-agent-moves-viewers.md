@@ -32,5 +32,7 @@ and stalled for 149 and 85 ppm. With 330 ms it was 22.9 and 21.1, and 128 and 83
 
 **Cost.** With all checks lost, 1.2% of the bytes were on premium paths, against none without the fault. The status has no finding for a gate that only holds arrivals; the gate logs a pop-agent that times out.
 If a PoP has no other viewers at an edge, held arrivals still count as failing requests there, since nothing tells them from a dead PoP.
+In a real failure, ten seeds of `scenarios/field/provider-outage.yaml` with 6,000 viewers stall for 138 ppm against 131: seven are within 3 ppm, and three are 19 to 34 higher.
+In the worst, the difference is about two viewers, three minutes after the failure. We did not trace them.
 
 **Tests.** `TestViewersMoveNoMoreWhileAdmissionChecksTimeOut`, `TestSilentArrivalsShowAFailureUnlessAGateMayHoldThemWhileOthersPlay`.
