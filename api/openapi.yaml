@@ -275,6 +275,10 @@ paths:
           in: query
           description: The edge issues a new grant, unless the player polls it. A session that is playing outlives its token.
           schema: {type: string, enum: [playing, resuming]}
+        - name: held
+          in: query
+          description: The ceiling of the gate's grant in kbit/s, and the ms that are left of it and of its reduced step. An edge uses them if it does not know the issuer's clock.
+          schema: {type: string, pattern: '^\d+,\d+,\d+$'}
         - {name: if_known, in: query, description: Answer 421 unless this edge has the session., schema: {type: boolean}}
         - {name: may_decline, in: query, description: "Answer 421 if this edge is starting, stopping, cut off or full, and sends its players to a peer.", schema: {type: boolean}}
         - name: overhead_kbps
@@ -290,7 +294,7 @@ paths:
           description: The grant, signed with the key of the PoP's provider.
           content: {text/plain: {}}
         "400":
-          description: The PoP is unknown or belongs to another provider, or a rate is malformed.
+          description: The PoP is unknown or belongs to another provider, or a rate or held is malformed.
           content: {text/plain: {}}
         "401": {$ref: "#/components/responses/InvalidCredential"}
         "403": {$ref: "#/components/responses/InvalidPlaybackToken"}
@@ -463,6 +467,7 @@ components:
           properties:
             kbps: {type: integer, description: "The rate to add to bucket_kbps on this pathway, or 0 to keep the previous one."}
             until_ms: {type: integer, description: "The end of that rate, counted from the sending of the request."}
+        X-AWAITS-SEAT: {type: boolean, description: "Another player uses this token's seat, and there is no other. The module must stop, and resume as after a pause."}
         X-ADMITTED: {type: boolean, description: False while a joining or resuming module player must wait.}
         X-FALLBACKS:
           type: array

@@ -40,7 +40,9 @@ func (e *Edge) OwnsLoggedSession(now clock.Millis, token *playback.State) bool {
 		return isIssuer || len(live) > 0 && !isIssuerLive && live[mixBits(token.Session)%uint64(len(live))] == uint32(e.clocks.Own)
 	}
 	hasTokens := e.peers.own.hasTokens
-	isSuperior := func(other peer) bool { return other.isReachable(now) && other.report.HasTokens && slices.Contains(edges, other.id) }
+	isSuperior := func(other peer) bool {
+		return other.isReachable(now) && other.report.HasTokens && slices.Contains(edges, other.id)
+	}
 	if !hasTokens && slices.ContainsFunc(e.peers.peers, isSuperior) {
 		return false
 	}
