@@ -87,14 +87,18 @@ func (p *pauseTracker) scale(factor float64) {
 	}
 }
 
-// reservePause follows countManifests. savedRate is what a cut of the groups has saved in this round. If all manifests follow groups,
-// a cut makes room for the players that return, so the tracker counts members, which are reserved at the lowest rung.
-func (l *leadership) reservePause(model *spending.CostModel, now, elapsed clock.Millis, counted members, savedRate money.Rate) {
+// reservePause follows countManifests. A cut makes room for the members of groups that return, so the tracker has only the other players.
+// If there are none, it counts the members, which are reserved at the lowest rung.
+func (l *leadership) reservePause(model *spending.CostModel, now, elapsed clock.Millis, counted members) {
 	a, p := &l.audience, &l.audience.pause
 	total := counted.sum()
-	playingRate := float64(a.measuredRate - total.silentRate)
-	arrivedRate, admittedRate, unitCost := float64(l.arrivals.ManifestRate-int64(savedRate)), a.ManifestRate, manifestMargin
+	memberRate := min(total.rate, a.measuredRate)
+	playingRate, arrivedRate, admittedRate := float64(a.measuredRate-memberRate), float64(l.arrivals.ManifestRate), a.ManifestRate
+	// The arrivals do not say which of them are members.
+	arrivedRate *= 1 - numeric.DivideOrZero(memberRate, a.measuredRate)
+	unitCost := manifestMargin
 	if model.FollowsGroups {
+		memberRate = 0
 		playingRate, arrivedRate, admittedRate = total.reportedCount+total.unseenWeight, float64(l.arrivals.ManifestCount), a.ManifestCount
 		// At the lowest rung, no cut repays a run of large segments.
 		sceneShare := min(1, numeric.DivideOrZero(sceneLength, model.Topology.Windows.Length))
@@ -112,6 +116,6 @@ func (l *leadership) reservePause(model *spending.CostModel, now, elapsed clock.
 	pausedRate := max(0, min(p.PausedRate+p.pendingRate, admittedRate-playingRate))
 	a.pausedShare = numeric.DivideOrZero(min(pausedRate, p.PausedRate), admittedRate)
 	if pausedRate > 0 || model.FollowsGroups {
-		a.manifestRate = max(a.manifestRate, money.Rate(unitCost*(playingRate+pausedRate)))
+		a.manifestRate = max(a.manifestRate, memberRate+money.Rate(unitCost*(playingRate+pausedRate)))
 	}
 }

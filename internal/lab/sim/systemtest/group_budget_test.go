@@ -288,3 +288,22 @@ func TestMembersJoinInAnOutageOfTheLedger(t *testing.T) {
 	s.scheduleFault(120*second, 0, (*cluster.Process).Kill, config.RoleLedger)
 	require.InRange(t, "refused joins", s.requirePromises().RefusedJoinRatio, 0, 0.005)
 }
+
+// One of the two standard providers has no shared playlists, and little capacity.
+func TestCutOfGroupsBesideOtherManifestsIsNoPause(t *testing.T) {
+	t.Parallel()
+	world := newGroupScenario(scenario.PlayerShares{Standard: 1}, 0.6)
+	world.Duration, world.Budget.Window, world.Conditions.MeterDelay = 3*time.Minute, time.Hour, 2*time.Second
+	world.Topology.Providers[1].CapacityRatio = 0.1
+	s := startSystem(t, world, engine.Options{EditDeployment: func(d *config.Deployment) { d.Providers[1].SharedPlaylists = false }})
+	getStatus := func() ledger.WindowStatus {
+		status, _ := s.Cluster.FindLeader(config.RoleLedger, 0).GetNode().Core().(*ledger.Ledger).GetWindowStatus(0)
+		return status
+	}
+	s.RunUntil(80 * second)
+	require.InRange(t, "lowest cap / cap", float64(getStatus().LowestCap)/float64(getStatus().Cap), 0.1, 0.5)
+	s.commitDeploymentEdit(func(d *config.Deployment) { d.Budget.CapDollars /= 2 })
+	s.RunUntil(130 * second)
+	require.InRange(t, "committed / cap", float64(getStatus().Committed)/float64(getStatus().Cap), 0.5, 1)
+	s.requirePromises()
+}
