@@ -159,7 +159,7 @@ func (m *meter) measureIdlePops(lengths silentLengths) {
 
 // measureShownFloors returns the silent floors that the meters leave room for. The manifests of a explain unseen spend first.
 func (m *meter) measureShownFloors(now clock.Millis, a *audience) int64 {
-	var risenRate, unseenRate, provenRate, hidingRate float64
+	var risenRate, unseenRate, provenRate, hidingRate, grantedRate float64
 	for id := range m.pops {
 		u := &m.pops[id].usage
 		lowestRate, highestRate := u.findOffsetRange()
@@ -169,10 +169,18 @@ func (m *meter) measureShownFloors(now clock.Millis, a *audience) int64 {
 			provenRate += rate
 		}
 		hidingRate += float64(m.manifests.pops[id].activeRate)
+		grantedRate += min(u.unusedRate, (m.model.PeakFactor-1)*float64(m.getUsedRate(topology.PopID(id))))
 	}
+	peakRate := max(a.FloorPeak.Current, a.FloorPeak.Previous)
 	// A player without the module can pause and still report its bitrate. That hides the bytes of sessions which the meters have shown.
-	hiddenRate := min(hidingRate, float64(updatePeak(a.ShownPeak, now, pauseLength, min(int64(shownFloorFactor*provenRate), max(a.FloorPeak.Current, a.FloorPeak.Previous)))))
-	return int64(max(hiddenRate, shownFloorFactor*(risenRate+max(0, unseenRate-a.ManifestRate))))
+	hiddenRate := min(hidingRate, float64(updatePeak(a.ShownPeak, now, pauseLength, min(int64(shownFloorFactor*provenRate), peakRate))))
+	unexplainedRate := risenRate + max(0, unseenRate-a.ManifestRate)
+	// Large segments within the grants would keep the floors of the usual departures, so those bytes keep only what the reports have lost,
+	// or what they have kept so far.
+	missingRate := updatePeak(a.MissingPeak, now, maxMeterWait, peakRate-m.floors.sumActiveRates())
+	maxRate := max(float64(missingRate), a.ShownRate, shownFloorFactor*(unexplainedRate-grantedRate))
+	a.ShownRate = min(maxRate, shownFloorFactor*unexplainedRate)
+	return int64(max(hiddenRate, a.ShownRate))
 }
 
 // releaseSilences follows the readings of a round. Of the floors that have been measured and cannot resume, it keeps shownRate.

@@ -1103,7 +1103,11 @@ type AudienceEstimate struct {
 	MemberWeights *RecentPeak `protobuf:"bytes,402,opt,name=member_weights,json=memberWeights,proto3" json:"member_weights,omitempty"`
 	Pause         *Pause      `protobuf:"bytes,21,opt,name=pause,proto3" json:"pause,omitempty"`
 	// checked_rate is a decaying sum of the expected departures of passive players whose time the readings cover.
-	CheckedRate   float64 `protobuf:"fixed64,22,opt,name=checked_rate,json=checkedRate,proto3" json:"checked_rate,omitempty"`
+	CheckedRate float64 `protobuf:"fixed64,22,opt,name=checked_rate,json=checkedRate,proto3" json:"checked_rate,omitempty"`
+	// missing_peak is that of the difference between floor_peak and Audience.floor_rate.
+	MissingPeak *RecentPeak `protobuf:"bytes,23,opt,name=missing_peak,json=missingPeak,proto3" json:"missing_peak,omitempty"`
+	// shown_rate is the silent floors whose bytes the meters showed in the last round.
+	ShownRate     float64 `protobuf:"fixed64,24,opt,name=shown_rate,json=shownRate,proto3" json:"shown_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1288,6 +1292,20 @@ func (x *AudienceEstimate) GetPause() *Pause {
 func (x *AudienceEstimate) GetCheckedRate() float64 {
 	if x != nil {
 		return x.CheckedRate
+	}
+	return 0
+}
+
+func (x *AudienceEstimate) GetMissingPeak() *RecentPeak {
+	if x != nil {
+		return x.MissingPeak
+	}
+	return nil
+}
+
+func (x *AudienceEstimate) GetShownRate() float64 {
+	if x != nil {
+		return x.ShownRate
 	}
 	return 0
 }
@@ -2409,7 +2427,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12-\n" +
 	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\x12\x1b\n" +
-	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRate\"\xf7\a\n" +
+	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRate\"\xcc\b\n" +
 	"\x10AudienceEstimate\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12!\n" +
@@ -2440,7 +2458,10 @@ const file_ledger_proto_rawDesc = "" +
 	"memberPeak\x129\n" +
 	"\x0emember_weights\x18\x92\x03 \x01(\v2\x11.steer.RecentPeakR\rmemberWeights\x12\"\n" +
 	"\x05pause\x18\x15 \x01(\v2\f.steer.PauseR\x05pause\x12!\n" +
-	"\fchecked_rate\x18\x16 \x01(\x01R\vcheckedRate\"\xaa\x01\n" +
+	"\fchecked_rate\x18\x16 \x01(\x01R\vcheckedRate\x124\n" +
+	"\fmissing_peak\x18\x17 \x01(\v2\x11.steer.RecentPeakR\vmissingPeak\x12\x1d\n" +
+	"\n" +
+	"shown_rate\x18\x18 \x01(\x01R\tshownRate\"\xaa\x01\n" +
 	"\x05Pause\x12\x1f\n" +
 	"\vpaused_rate\x18\x01 \x01(\x01R\n" +
 	"pausedRate\x12\x19\n" +
@@ -2620,21 +2641,22 @@ var file_ledger_proto_depIdxs = []int32{
 	13, // 35: steer.AudienceEstimate.member_peak:type_name -> steer.RecentPeak
 	13, // 36: steer.AudienceEstimate.member_weights:type_name -> steer.RecentPeak
 	11, // 37: steer.AudienceEstimate.pause:type_name -> steer.Pause
-	16, // 38: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	17, // 39: steer.PopSpend.gaps:type_name -> steer.CounterGap
-	26, // 40: steer.Account.slice:type_name -> steer.Slice
-	24, // 41: steer.Account.liability:type_name -> steer.Schedule
-	27, // 42: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 43: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 44: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	18, // 45: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	19, // 46: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	23, // 47: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	13, // 38: steer.AudienceEstimate.missing_peak:type_name -> steer.RecentPeak
+	16, // 39: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	17, // 40: steer.PopSpend.gaps:type_name -> steer.CounterGap
+	26, // 41: steer.Account.slice:type_name -> steer.Slice
+	24, // 42: steer.Account.liability:type_name -> steer.Schedule
+	27, // 43: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	7,  // 44: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 45: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	18, // 46: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	19, // 47: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	23, // 48: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

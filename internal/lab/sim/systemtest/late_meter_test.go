@@ -41,3 +41,18 @@ cluster: {edges: 2, shards: 1}
 	require.InRange(t, "refused joins", result.RefusedJoinRatio, 0, 0.02)
 	require.InRange(t, "bill / cap", result.SpendRatio, 0.6, 1)
 }
+
+// The floors of the players and of the recent departures take 85% of the cap.
+func TestLargeSegmentsKeepNoFloorsOfTheUsualDepartures(t *testing.T) {
+	t.Parallel()
+	world, err := scenario.Parse("short-sessions.yaml", []byte(`
+duration: 6m
+conditions: {preset: field, player_shares: {module: 0.15, standard: 0.35, passive: 0.5}, integrations: [commercial], meter_delay: 60s}
+player: {load_balancer: true}
+topology: {regions: 2, isps_per_region: 5}
+audience: {peak_viewers: 1500, mean_session: 3m}
+budget: {window: 1h, cap_ratio: 0.35}
+`))
+	require.NoError(t, err)
+	require.InRange(t, "refused joins", startSystem(t, world, engine.Options{}).requirePromises().RefusedJoinRatio, 0, 0.005)
+}
