@@ -230,3 +230,32 @@ func TestRenewalStatesTheHeldStepsAndKeepsThemWithoutANewGrant(t *testing.T) {
 		f.expectEqual("held steps and bitrate", []any{edge.held, kbps}, []any{"1500,0,100000", 700})
 	})
 }
+
+func TestFirstEdgeToAnswerConfirmsOrEndsAnAdmissionWithoutAGrant(t *testing.T) {
+	for _, hasSeat := range []bool{true, false} {
+		runGate(t, true, func(f *fixture) {
+			f.grantErr = errUnreachable
+			f.play(10)
+			if f.grantErr = nil; hasSeat {
+				f.play(10)
+				return
+			}
+			f.idleMs = 0
+			for range 4 {
+				time.Sleep(2 * time.Second)
+				f.get("/live/300/1.m4s")
+			}
+			f.expectEqual("status without a seat", f.get("/live/300/1.m4s").Status, statusGatewayTimeout)
+			f.idleMs = 1_200_000
+			f.play(10)
+		})
+	}
+}
+
+func TestSessionThatHadAGrantPlaysOnWithoutANewFloor(t *testing.T) {
+	runGate(t, true, func(f *fixture) {
+		f.play(5)
+		f.idleMs = 0
+		f.play(40)
+	})
+}
