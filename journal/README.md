@@ -141,4 +141,5 @@ These describe the allowances, per-edge accounts and floor reservations that exp
 - [Independent check](independent-check.md)
 - [Operator trial](operator-trial.md)
 - [The status fixes in a browser](dashboard-trial.md)
+- [The dashboard's wrong figures, one by one](dashboard-items.md)
 - [The manual](manual.md)

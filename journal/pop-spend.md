@@ -48,3 +48,9 @@ A PoP whose sources lack some of its bytes is only required not to exceed its bi
 | An upgrade drops `EdgeEstimate`, `displaced` and `disputed_micros` | Confirmed, and [fixed](bugs/upgrade-drops-unmetered-spend.md) |
 | A replay of a8c4d8d's recovered settings halts the upgraded ledger | No: that release has no `is_recovered`, and the later ones halt on it as this one does. |
 | Reports near 2^63 give negative bytes | Confirmed, and [fixed](bugs/reading-overflows-spend.md) |
+| Without a meter, each ended edge's credit counts as spend | Confirmed at 5a9f0395 on real processes: 12 graceful replacements booked $35.94 for a bill of $0.013. The same script now books $0.0082 for $0.0078. |
+| Frequent overrides block a change that raises costs | Confirmed at 5a9f0395: with an override every 2 s, 5 of 5 such changes were refused. Now none is. |
+| Rotations with a gate and a reporter | Held: a provider's token, the directive key, the authority, and a new playback key. Limits applied, paused viewers resumed, and `steer spend` equalled the log to the byte. |
+| A replica is added again on its retained volume | With a volume from before a restore it hung, which is [fixed](bugs/readded-replica-of-earlier-history.md). |
+| A node with a full disk, and a sender that repeats a 503 | Both confirmed and [fixed](log-identity.md#leads). |
+| Rotation of URL signing keys, and a real API server | Not tried again here. `test/signing` and `.ci/helm` cover them. |

@@ -519,8 +519,11 @@ type Receipt struct {
 	IdleRate int64 `protobuf:"varint,18,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
 	// uncounted_micros is the rest of the window's spend that no later reading can show.
 	UncountedMicros int64 `protobuf:"varint,19,opt,name=uncounted_micros,json=uncountedMicros,proto3" json:"uncounted_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// unseen has the PoPs with players that do not report. manifest_count is that of AudienceEstimate.
+	Unseen        []*UnseenPlayers `protobuf:"bytes,20,rep,name=unseen,proto3" json:"unseen,omitempty"`
+	ManifestCount float32          `protobuf:"fixed32,21,opt,name=manifest_count,json=manifestCount,proto3" json:"manifest_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -637,6 +640,97 @@ func (x *Receipt) GetUncountedMicros() int64 {
 	return 0
 }
 
+func (x *Receipt) GetUnseen() []*UnseenPlayers {
+	if x != nil {
+		return x.Unseen
+	}
+	return nil
+}
+
+func (x *Receipt) GetManifestCount() float32 {
+	if x != nil {
+		return x.ManifestCount
+	}
+	return 0
+}
+
+// UnseenPlayers has those fields of a PopMeter that stand in for its passive players until a reading shows them.
+type UnseenPlayers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pop           uint32                 `protobuf:"varint,1,opt,name=pop,proto3" json:"pop,omitempty"`
+	ModeledRate   float32                `protobuf:"fixed32,2,opt,name=modeled_rate,json=modeledRate,proto3" json:"modeled_rate,omitempty"`
+	OffsetRate    float32                `protobuf:"fixed32,3,opt,name=offset_rate,json=offsetRate,proto3" json:"offset_rate,omitempty"`
+	MemberCount   float32                `protobuf:"fixed32,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	ListedRate    int64                  `protobuf:"varint,5,opt,name=listed_rate,json=listedRate,proto3" json:"listed_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnseenPlayers) Reset() {
+	*x = UnseenPlayers{}
+	mi := &file_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnseenPlayers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnseenPlayers) ProtoMessage() {}
+
+func (x *UnseenPlayers) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnseenPlayers.ProtoReflect.Descriptor instead.
+func (*UnseenPlayers) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UnseenPlayers) GetPop() uint32 {
+	if x != nil {
+		return x.Pop
+	}
+	return 0
+}
+
+func (x *UnseenPlayers) GetModeledRate() float32 {
+	if x != nil {
+		return x.ModeledRate
+	}
+	return 0
+}
+
+func (x *UnseenPlayers) GetOffsetRate() float32 {
+	if x != nil {
+		return x.OffsetRate
+	}
+	return 0
+}
+
+func (x *UnseenPlayers) GetMemberCount() float32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *UnseenPlayers) GetListedRate() int64 {
+	if x != nil {
+		return x.ListedRate
+	}
+	return 0
+}
+
 // RebuiltAccounts replaces the money that a halted ledger's log records by what the receipts and the meters show.
 type RebuiltAccounts struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -653,7 +747,7 @@ type RebuiltAccounts struct {
 
 func (x *RebuiltAccounts) Reset() {
 	*x = RebuiltAccounts{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +759,7 @@ func (x *RebuiltAccounts) String() string {
 func (*RebuiltAccounts) ProtoMessage() {}
 
 func (x *RebuiltAccounts) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +772,7 @@ func (x *RebuiltAccounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltAccounts.ProtoReflect.Descriptor instead.
 func (*RebuiltAccounts) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RebuiltAccounts) GetSpentBoundMicros() int64 {
@@ -746,7 +840,7 @@ type MeterState struct {
 
 func (x *MeterState) Reset() {
 	*x = MeterState{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +852,7 @@ func (x *MeterState) String() string {
 func (*MeterState) ProtoMessage() {}
 
 func (x *MeterState) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +865,7 @@ func (x *MeterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterState.ProtoReflect.Descriptor instead.
 func (*MeterState) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MeterState) GetCheckpointMs() int64 {
@@ -862,7 +956,7 @@ type PopMeter struct {
 
 func (x *PopMeter) Reset() {
 	*x = PopMeter{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +968,7 @@ func (x *PopMeter) String() string {
 func (*PopMeter) ProtoMessage() {}
 
 func (x *PopMeter) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +981,7 @@ func (x *PopMeter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopMeter.ProtoReflect.Descriptor instead.
 func (*PopMeter) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PopMeter) GetReading() *MeterReading {
@@ -1016,7 +1110,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1122,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1135,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Silence) GetActiveRate() int64 {
@@ -1114,7 +1208,7 @@ type AudienceEstimate struct {
 
 func (x *AudienceEstimate) Reset() {
 	*x = AudienceEstimate{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1220,7 @@ func (x *AudienceEstimate) String() string {
 func (*AudienceEstimate) ProtoMessage() {}
 
 func (x *AudienceEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1233,7 @@ func (x *AudienceEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AudienceEstimate.ProtoReflect.Descriptor instead.
 func (*AudienceEstimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AudienceEstimate) GetActiveRate() int64 {
@@ -1327,7 +1421,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1433,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1446,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pause) GetPausedRate() float64 {
@@ -1411,7 +1505,7 @@ type SilentFloors struct {
 
 func (x *SilentFloors) Reset() {
 	*x = SilentFloors{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1517,7 @@ func (x *SilentFloors) String() string {
 func (*SilentFloors) ProtoMessage() {}
 
 func (x *SilentFloors) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1530,7 @@ func (x *SilentFloors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilentFloors.ProtoReflect.Descriptor instead.
 func (*SilentFloors) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SilentFloors) GetRate() int64 {
@@ -1500,7 +1594,7 @@ type RecentPeak struct {
 
 func (x *RecentPeak) Reset() {
 	*x = RecentPeak{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1606,7 @@ func (x *RecentPeak) String() string {
 func (*RecentPeak) ProtoMessage() {}
 
 func (x *RecentPeak) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1619,7 @@ func (x *RecentPeak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentPeak.ProtoReflect.Descriptor instead.
 func (*RecentPeak) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecentPeak) GetFromMs() int64 {
@@ -1567,7 +1661,7 @@ type Estimate struct {
 
 func (x *Estimate) Reset() {
 	*x = Estimate{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1673,7 @@ func (x *Estimate) String() string {
 func (*Estimate) ProtoMessage() {}
 
 func (x *Estimate) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1686,7 @@ func (x *Estimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
 func (*Estimate) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Estimate) GetUntilMs() int64 {
@@ -1671,7 +1765,7 @@ type WindowSpend struct {
 
 func (x *WindowSpend) Reset() {
 	*x = WindowSpend{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1777,7 @@ func (x *WindowSpend) String() string {
 func (*WindowSpend) ProtoMessage() {}
 
 func (x *WindowSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1790,7 @@ func (x *WindowSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowSpend.ProtoReflect.Descriptor instead.
 func (*WindowSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WindowSpend) GetWindow() int64 {
@@ -1793,7 +1887,7 @@ type PopSpend struct {
 
 func (x *PopSpend) Reset() {
 	*x = PopSpend{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1899,7 @@ func (x *PopSpend) String() string {
 func (*PopSpend) ProtoMessage() {}
 
 func (x *PopSpend) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1912,7 @@ func (x *PopSpend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopSpend.ProtoReflect.Descriptor instead.
 func (*PopSpend) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PopSpend) GetPop() uint32 {
@@ -1916,7 +2010,7 @@ type CounterGap struct {
 
 func (x *CounterGap) Reset() {
 	*x = CounterGap{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2022,7 @@ func (x *CounterGap) String() string {
 func (*CounterGap) ProtoMessage() {}
 
 func (x *CounterGap) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2035,7 @@ func (x *CounterGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterGap.ProtoReflect.Descriptor instead.
 func (*CounterGap) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CounterGap) GetFromMs() int64 {
@@ -2009,7 +2103,7 @@ type SpendPeriod struct {
 
 func (x *SpendPeriod) Reset() {
 	*x = SpendPeriod{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2115,7 @@ func (x *SpendPeriod) String() string {
 func (*SpendPeriod) ProtoMessage() {}
 
 func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2128,7 @@ func (x *SpendPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendPeriod.ProtoReflect.Descriptor instead.
 func (*SpendPeriod) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SpendPeriod) GetFromMs() int64 {
@@ -2096,7 +2190,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2202,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2215,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Account) GetShard() uint32 {
@@ -2186,7 +2280,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2292,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2305,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LedgerSnapshot) GetSettings() *SettingsHistory {
@@ -2366,7 +2460,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\arebuilt\x18\x04 \x01(\v2\x16.steer.RebuiltAccountsR\arebuilt\x12*\n" +
 	"\x11last_batch_number\x18\x05 \x01(\x04R\x0flastBatchNumber\x12\x1d\n" +
 	"\n" +
-	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xcb\x03\n" +
+	"skipped_to\x18\x06 \x01(\x04R\tskippedTo\"\xa0\x04\n" +
 	"\aReceipt\x12\x1e\n" +
 	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12,\n" +
 	"\x12spent_bound_micros\x18\x02 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
@@ -2382,8 +2476,18 @@ const file_ledger_proto_rawDesc = "" +
 	"\fstuck_micros\x18\x10 \x01(\x03R\vstuckMicros\x12+\n" +
 	"\x06silent\x18\x11 \x01(\v2\x13.steer.SilentFloorsR\x06silent\x12\x1b\n" +
 	"\tidle_rate\x18\x12 \x01(\x03R\bidleRate\x12)\n" +
-	"\x10uncounted_micros\x18\x13 \x01(\x03R\x0funcountedMicrosJ\x04\b\x04\x10\x05J\x04\b\n" +
-	"\x10\v\"\x8b\x02\n" +
+	"\x10uncounted_micros\x18\x13 \x01(\x03R\x0funcountedMicros\x12,\n" +
+	"\x06unseen\x18\x14 \x03(\v2\x14.steer.UnseenPlayersR\x06unseen\x12%\n" +
+	"\x0emanifest_count\x18\x15 \x01(\x02R\rmanifestCountJ\x04\b\x04\x10\x05J\x04\b\n" +
+	"\x10\v\"\xa9\x01\n" +
+	"\rUnseenPlayers\x12\x10\n" +
+	"\x03pop\x18\x01 \x01(\rR\x03pop\x12!\n" +
+	"\fmodeled_rate\x18\x02 \x01(\x02R\vmodeledRate\x12\x1f\n" +
+	"\voffset_rate\x18\x03 \x01(\x02R\n" +
+	"offsetRate\x12!\n" +
+	"\fmember_count\x18\x04 \x01(\x02R\vmemberCount\x12\x1f\n" +
+	"\vlisted_rate\x18\x05 \x01(\x03R\n" +
+	"listedRate\"\x8b\x02\n" +
 	"\x0fRebuiltAccounts\x12,\n" +
 	"\x12spent_bound_micros\x18\x01 \x01(\x03R\x10spentBoundMicros\x12\x1f\n" +
 	"\vtarget_kbps\x18\x02 \x01(\x01R\n" +
@@ -2571,7 +2675,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_ledger_proto_goTypes = []any{
 	(*LedgerRecord)(nil),     // 0: steer.LedgerRecord
 	(*ReadBarrier)(nil),      // 1: steer.ReadBarrier
@@ -2579,84 +2683,86 @@ var file_ledger_proto_goTypes = []any{
 	(*Halt)(nil),             // 3: steer.Halt
 	(*Resume)(nil),           // 4: steer.Resume
 	(*Receipt)(nil),          // 5: steer.Receipt
-	(*RebuiltAccounts)(nil),  // 6: steer.RebuiltAccounts
-	(*MeterState)(nil),       // 7: steer.MeterState
-	(*PopMeter)(nil),         // 8: steer.PopMeter
-	(*Silence)(nil),          // 9: steer.Silence
-	(*AudienceEstimate)(nil), // 10: steer.AudienceEstimate
-	(*Pause)(nil),            // 11: steer.Pause
-	(*SilentFloors)(nil),     // 12: steer.SilentFloors
-	(*RecentPeak)(nil),       // 13: steer.RecentPeak
-	(*Estimate)(nil),         // 14: steer.Estimate
-	(*WindowSpend)(nil),      // 15: steer.WindowSpend
-	(*PopSpend)(nil),         // 16: steer.PopSpend
-	(*CounterGap)(nil),       // 17: steer.CounterGap
-	(*SpendPeriod)(nil),      // 18: steer.SpendPeriod
-	(*Account)(nil),          // 19: steer.Account
-	(*LedgerSnapshot)(nil),   // 20: steer.LedgerSnapshot
-	(*Settings)(nil),         // 21: steer.Settings
-	(*Freeze)(nil),           // 22: steer.Freeze
-	(*ArrivalSums)(nil),      // 23: steer.ArrivalSums
-	(*Schedule)(nil),         // 24: steer.Schedule
-	(*MeterReading)(nil),     // 25: steer.MeterReading
-	(*Slice)(nil),            // 26: steer.Slice
-	(*SettingsHistory)(nil),  // 27: steer.SettingsHistory
+	(*UnseenPlayers)(nil),    // 6: steer.UnseenPlayers
+	(*RebuiltAccounts)(nil),  // 7: steer.RebuiltAccounts
+	(*MeterState)(nil),       // 8: steer.MeterState
+	(*PopMeter)(nil),         // 9: steer.PopMeter
+	(*Silence)(nil),          // 10: steer.Silence
+	(*AudienceEstimate)(nil), // 11: steer.AudienceEstimate
+	(*Pause)(nil),            // 12: steer.Pause
+	(*SilentFloors)(nil),     // 13: steer.SilentFloors
+	(*RecentPeak)(nil),       // 14: steer.RecentPeak
+	(*Estimate)(nil),         // 15: steer.Estimate
+	(*WindowSpend)(nil),      // 16: steer.WindowSpend
+	(*PopSpend)(nil),         // 17: steer.PopSpend
+	(*CounterGap)(nil),       // 18: steer.CounterGap
+	(*SpendPeriod)(nil),      // 19: steer.SpendPeriod
+	(*Account)(nil),          // 20: steer.Account
+	(*LedgerSnapshot)(nil),   // 21: steer.LedgerSnapshot
+	(*Settings)(nil),         // 22: steer.Settings
+	(*Freeze)(nil),           // 23: steer.Freeze
+	(*ArrivalSums)(nil),      // 24: steer.ArrivalSums
+	(*Schedule)(nil),         // 25: steer.Schedule
+	(*MeterReading)(nil),     // 26: steer.MeterReading
+	(*Slice)(nil),            // 27: steer.Slice
+	(*SettingsHistory)(nil),  // 28: steer.SettingsHistory
 }
 var file_ledger_proto_depIdxs = []int32{
-	21, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
+	22, // 0: steer.LedgerRecord.settings:type_name -> steer.Settings
 	2,  // 1: steer.LedgerRecord.round:type_name -> steer.Round
 	3,  // 2: steer.LedgerRecord.halt:type_name -> steer.Halt
 	4,  // 3: steer.LedgerRecord.resume:type_name -> steer.Resume
 	1,  // 4: steer.LedgerRecord.read_barrier:type_name -> steer.ReadBarrier
-	22, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
-	7,  // 6: steer.Round.meter:type_name -> steer.MeterState
-	19, // 7: steer.Round.accounts:type_name -> steer.Account
-	23, // 8: steer.Round.arrivals:type_name -> steer.ArrivalSums
-	21, // 9: steer.Halt.settings:type_name -> steer.Settings
-	6,  // 10: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
-	24, // 11: steer.Receipt.liability:type_name -> steer.Schedule
-	12, // 12: steer.Receipt.silent:type_name -> steer.SilentFloors
-	7,  // 13: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
-	19, // 14: steer.RebuiltAccounts.accounts:type_name -> steer.Account
-	8,  // 15: steer.MeterState.pops:type_name -> steer.PopMeter
-	15, // 16: steer.MeterState.windows:type_name -> steer.WindowSpend
-	14, // 17: steer.MeterState.unattributed:type_name -> steer.Estimate
-	10, // 18: steer.MeterState.audience:type_name -> steer.AudienceEstimate
-	25, // 19: steer.PopMeter.reading:type_name -> steer.MeterReading
-	14, // 20: steer.PopMeter.charges:type_name -> steer.Estimate
-	25, // 21: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
-	9,  // 22: steer.PopMeter.floors:type_name -> steer.Silence
-	9,  // 23: steer.PopMeter.manifests:type_name -> steer.Silence
-	12, // 24: steer.Silence.entries:type_name -> steer.SilentFloors
-	12, // 25: steer.AudienceEstimate.silent:type_name -> steer.SilentFloors
-	12, // 26: steer.AudienceEstimate.silent_manifests:type_name -> steer.SilentFloors
-	12, // 27: steer.AudienceEstimate.duplicate:type_name -> steer.SilentFloors
-	13, // 28: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
-	13, // 29: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
-	12, // 30: steer.AudienceEstimate.joiners:type_name -> steer.SilentFloors
-	13, // 31: steer.AudienceEstimate.idle_peak:type_name -> steer.RecentPeak
-	13, // 32: steer.AudienceEstimate.floor_peak:type_name -> steer.RecentPeak
-	13, // 33: steer.AudienceEstimate.gated_peak:type_name -> steer.RecentPeak
-	13, // 34: steer.AudienceEstimate.shown_peak:type_name -> steer.RecentPeak
-	13, // 35: steer.AudienceEstimate.member_peak:type_name -> steer.RecentPeak
-	13, // 36: steer.AudienceEstimate.member_weights:type_name -> steer.RecentPeak
-	11, // 37: steer.AudienceEstimate.pause:type_name -> steer.Pause
-	13, // 38: steer.AudienceEstimate.missing_peak:type_name -> steer.RecentPeak
-	16, // 39: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	17, // 40: steer.PopSpend.gaps:type_name -> steer.CounterGap
-	26, // 41: steer.Account.slice:type_name -> steer.Slice
-	24, // 42: steer.Account.liability:type_name -> steer.Schedule
-	27, // 43: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	7,  // 44: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 45: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	18, // 46: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	19, // 47: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	23, // 48: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	23, // 5: steer.LedgerRecord.freeze:type_name -> steer.Freeze
+	8,  // 6: steer.Round.meter:type_name -> steer.MeterState
+	20, // 7: steer.Round.accounts:type_name -> steer.Account
+	24, // 8: steer.Round.arrivals:type_name -> steer.ArrivalSums
+	22, // 9: steer.Halt.settings:type_name -> steer.Settings
+	7,  // 10: steer.Resume.rebuilt:type_name -> steer.RebuiltAccounts
+	25, // 11: steer.Receipt.liability:type_name -> steer.Schedule
+	13, // 12: steer.Receipt.silent:type_name -> steer.SilentFloors
+	6,  // 13: steer.Receipt.unseen:type_name -> steer.UnseenPlayers
+	8,  // 14: steer.RebuiltAccounts.meter:type_name -> steer.MeterState
+	20, // 15: steer.RebuiltAccounts.accounts:type_name -> steer.Account
+	9,  // 16: steer.MeterState.pops:type_name -> steer.PopMeter
+	16, // 17: steer.MeterState.windows:type_name -> steer.WindowSpend
+	15, // 18: steer.MeterState.unattributed:type_name -> steer.Estimate
+	11, // 19: steer.MeterState.audience:type_name -> steer.AudienceEstimate
+	26, // 20: steer.PopMeter.reading:type_name -> steer.MeterReading
+	15, // 21: steer.PopMeter.charges:type_name -> steer.Estimate
+	26, // 22: steer.PopMeter.pending_readings:type_name -> steer.MeterReading
+	10, // 23: steer.PopMeter.floors:type_name -> steer.Silence
+	10, // 24: steer.PopMeter.manifests:type_name -> steer.Silence
+	13, // 25: steer.Silence.entries:type_name -> steer.SilentFloors
+	13, // 26: steer.AudienceEstimate.silent:type_name -> steer.SilentFloors
+	13, // 27: steer.AudienceEstimate.silent_manifests:type_name -> steer.SilentFloors
+	13, // 28: steer.AudienceEstimate.duplicate:type_name -> steer.SilentFloors
+	14, // 29: steer.AudienceEstimate.manifest_peak:type_name -> steer.RecentPeak
+	14, // 30: steer.AudienceEstimate.viewer_peak:type_name -> steer.RecentPeak
+	13, // 31: steer.AudienceEstimate.joiners:type_name -> steer.SilentFloors
+	14, // 32: steer.AudienceEstimate.idle_peak:type_name -> steer.RecentPeak
+	14, // 33: steer.AudienceEstimate.floor_peak:type_name -> steer.RecentPeak
+	14, // 34: steer.AudienceEstimate.gated_peak:type_name -> steer.RecentPeak
+	14, // 35: steer.AudienceEstimate.shown_peak:type_name -> steer.RecentPeak
+	14, // 36: steer.AudienceEstimate.member_peak:type_name -> steer.RecentPeak
+	14, // 37: steer.AudienceEstimate.member_weights:type_name -> steer.RecentPeak
+	12, // 38: steer.AudienceEstimate.pause:type_name -> steer.Pause
+	14, // 39: steer.AudienceEstimate.missing_peak:type_name -> steer.RecentPeak
+	17, // 40: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	18, // 41: steer.PopSpend.gaps:type_name -> steer.CounterGap
+	27, // 42: steer.Account.slice:type_name -> steer.Slice
+	25, // 43: steer.Account.liability:type_name -> steer.Schedule
+	28, // 44: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	8,  // 45: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 46: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	19, // 47: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	20, // 48: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	24, // 49: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2675,14 +2781,14 @@ func file_ledger_proto_init() {
 		(*LedgerRecord_ReadBarrier)(nil),
 		(*LedgerRecord_Freeze)(nil),
 	}
-	file_ledger_proto_msgTypes[7].OneofWrappers = []any{}
+	file_ledger_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

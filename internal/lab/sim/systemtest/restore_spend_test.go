@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -243,4 +244,27 @@ func TestRestoreCountsAPriceThatOnlyLostVersionsHad(t *testing.T) {
 		t.Errorf("the ledger counts %d micro-dollars and reports %d, and the bill is %d", status.Spent, reportedMicros, expectedMicros)
 	}
 	s.requirePromises()
+}
+
+func TestRestoreKeepsThePassivePlayersThatALateMeterHasNotShown(t *testing.T) {
+	for _, hasSharedPlaylists := range []bool{true, false} {
+		t.Run(fmt.Sprint("shared playlists: ", hasSharedPlaylists), func(t *testing.T) {
+			t.Parallel()
+			world := newGroupScenario(scenario.PlayerShares{Passive: 1}, 0.7)
+			world.Budget.Window, world.Conditions.MeterDelay, world.Conditions.SharedPlaylists = 4*time.Minute, 3*time.Minute, hasSharedPlaylists
+			world.Conditions.Integrations = []scenario.Integration{scenario.IntegrationCommercial}
+			s := &billedSystem{system: startSystem(t, world, engine.Options{})}
+			s.OnRecord = append(s.OnRecord, func(record history.Record) { s.billedMicros += record.Micros })
+			s.RunUntil(-5 * second)
+			s.runRestoreAt85Seconds(restoredrill.BackUp(s.Cluster.ListProcesses(config.RoleLedger)))
+			for at := 110 * second; at < 230*second; at += 20 * second {
+				s.RunUntil(at)
+				billedMicros := s.billedMicros
+				s.RunUntil(at + 4*second)
+				if status, _ := s.getLedger().GetWindowStatus(0); int64(status.Spent) < billedMicros {
+					t.Errorf("at %v, the ledger counts %d micro-dollars, expected at least the bill of %d", at.Duration(), status.Spent, billedMicros)
+				}
+			}
+		})
+	}
 }
