@@ -24,7 +24,7 @@
 //
 //   - An HLS segment of over 1.15 times the requested rendition's mean size is listed from a lower rendition. Each edge
 //     reads the sizes once, by HEAD requests to the packager, and refuses a playlist until it has them. A size that
-//     three requests cannot read lowers nothing, so that URL can differ between edges. The standby does the same, and reads
+//     three requests cannot read, although the packager serves the playlist, lowers nothing, so that URL can differ between edges. The standby does the same, and reads
 //     the streams that its edges serve in advance.
 //
 // A decision applies to the HLS segments that are published from 0.5 s after it, and at once to a whole MPD. So every

@@ -3,6 +3,7 @@ package playlists
 import (
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -71,4 +72,32 @@ func TestFastPackagerGetsFewRequestsForSizesAtOnce(t *testing.T) {
 		})
 		f.expectPlayback(time.Second)
 	})
+}
+
+func TestBriefOutageOfThePackagerKeepsTheSizeOfASegment(t *testing.T) {
+	for _, duration := range []time.Duration{500 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
+		runLiveFixture(t, func(_ *testing.T, f *liveFixture) {
+			// The outage begins between the playlist and the size of segment 31.
+			var outage sync.Once
+			var recoveredAt time.Time
+			f.files.Store("/live/high/31.m4s", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				outage.Do(func() {
+					recoveredAt = time.Now().Add(duration)
+					f.failPlaylist(highPath, http.StatusServiceUnavailable)
+					time.AfterFunc(duration, func() { f.restorePlaylist(highPath) })
+				})
+				if writer.Header().Set("Content-Length", "1400"); time.Now().Before(recoveredAt) {
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				}
+			}))
+			f.windowLength = 20
+			f.fallback = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("Content-Length", "900") })
+			for end := time.Now().Add(duration + 6*time.Second); time.Now().Before(end); time.Sleep(cdnTimeout / 2) {
+				f.reloadPlaylist()
+			}
+			f.expectPlayback(time.Second)
+			f.restartServer()
+			f.expectPlayback(time.Second)
+		})
+	}
 }

@@ -137,6 +137,7 @@ func (p *packager) startSizeReads(origin string, window *segmentWindow, firstPos
 			queue.length.Add(1)
 			record.sizeRead = make(chan struct{})
 			read := &sizeReader{packager: p, queue: queue, index: index, record: record, fileURL: buildFileURL(origin, hls.ResolvePath(playlist.Path, segment.URI))}
+			read.playlistSource = p.buildPlaylistSource(origin, playlist.Path)
 			if isLive && position >= len(records)-maxDelayedSegmentCount {
 				read.uploadDeadline = time.Now().Add(uploadTimeout)
 			}
@@ -157,11 +158,17 @@ type sizeReader struct {
 	// uploadDeadline is the time until which the segment may be on its way to the origin.
 	uploadDeadline time.Time
 	failureCount   int
+	// startedAt is the time of the first request, and playlistSource that of the playlist which lists the segment.
+	startedAt      time.Time
+	playlistSource fileSource
 }
 
 // readSize repeats a request that gets no answer or a server error. It also waits for a missing segment that may still be on its way to the
 // origin, if that has the playlist's other segments. Any other status is the same for every edge.
 func (r *sizeReader) readSize() {
+	if r.startedAt.IsZero() {
+		r.startedAt = time.Now()
+	}
 	status, byteCount := r.requestSize(r.fileURL)
 	isMissing := (status == http.StatusNotFound || status == http.StatusForbidden) && time.Now().Before(r.uploadDeadline)
 	hasFailed := status == 0 || status >= http.StatusInternalServerError && status != http.StatusNotImplemented
@@ -181,9 +188,21 @@ func (r *sizeReader) readSize() {
 		if isMissing && !r.index.hasSizes.Load() {
 			r.storeSize(0)
 		} else {
-			r.queue.addTask(r.readSize)
+			r.retryAfterOutage()
 		}
 	})
+}
+
+// retryAfterOutage delays the last attempt until the packager has served the playlist again. An outage of the whole packager would
+// otherwise make the size unknown at only those edges that asked during it.
+func (r *sizeReader) retryAfterOutage() {
+	if r.failureCount == sizeAttemptCount-1 && time.Since(r.startedAt) < idleTimeout {
+		if version, _ := r.files.open(r.playlistSource.url).startRead(r.playlistSource); !version.textAt.After(r.startedAt) {
+			time.AfterFunc(sizeRetryInterval, r.retryAfterOutage)
+			return
+		}
+	}
+	r.queue.addTask(r.readSize)
 }
 
 func (r *sizeReader) storeSize(byteCount int64) {
