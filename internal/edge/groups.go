@@ -61,7 +61,7 @@ func (e *Edge) RequestSchedule(now clock.Millis, id group.ID, pop topology.PopID
 	if !slices.ContainsFunc(groups.requests, isRequested) {
 		groups.requests = append(slices.Clip(groups.requests), &message.GroupRequest{Pop: uint32(pop), Device: uint32(id.Device), RequestedAtMs: int64(now)})
 	}
-	if e.isBehindPeer(now, id.Shard) || groups.isHolding(now) && !e.peers.isInformed(now) {
+	if e.isBehindPeer(now, id.Shard) {
 		return group.Schedule{}
 	}
 	return groups.log.GetSchedule(now, pop)
@@ -75,10 +75,10 @@ func (e *Edge) isBehindPeer(now clock.Millis, shard topology.ShardID) bool {
 		return other.isReachable(now) && clock.Millis(other.report.GetGroupsCompleteUntilMs()[uint32(shard)]) > missedAfter
 	}
 	return now > completeUntil && (slices.ContainsFunc(e.peers.peers, isAhead) || slices.ContainsFunc(e.peers.relays, isAhead) ||
-		e.peers.worseSince != 0 || e.peers.shouldRedirect(now, now, true))
+		e.peers.worseSince != 0 || e.peers.shouldRedirect(now, now, true) || e.leases.groups[shard].isHolding(now) && !e.peers.isInformed(now))
 }
 
-// LacksGroupDecisions reports whether another edge has newer group decisions of any shard.
+// LacksGroupDecisions reports whether another edge has, or may have, newer group decisions of any shard.
 func (e *Edge) LacksGroupDecisions(now clock.Millis) bool {
 	for shard := range topology.ShardID(len(e.leases.groups)) {
 		if e.leases.groups[shard].log.GetCompleteUntil() != 0 && e.isBehindPeer(now, shard) {

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kiwara.example/steer/internal/base/sliceutil"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/spendlimit"
 	"kiwara.example/steer/internal/protocol/message"
@@ -31,7 +32,7 @@ type peerTracker struct {
 	// siblings is the state of the other edges at the last tick.
 	siblings []sibling
 	sentAt   clock.Millis
-	// contactSince is the time since which the edge has run and heard other nodes without a gap, or 0. updatedAt is its last tick.
+	// contactSince is the time since which the edge has run and been in the majority of updateContact, or 0. updatedAt is its last tick.
 	contactSince, updatedAt clock.Millis
 	readiness
 	// hasWrongClock is the last argument of SetWrongClock.
@@ -124,15 +125,28 @@ func (p *peerTracker) updateSiblings(now clock.Millis) {
 	}
 }
 
-// updateContact takes the time of the last answer of a pop-agent.
-func (p *peerTracker) updateContact(now, grantedAt clock.Millis) {
-	isHeard := func(other peer) bool { return now-other.receivedAt <= contactTimeout }
-	hasContact := len(p.peers)+len(p.relays) == 0 || now-grantedAt <= contactTimeout || slices.ContainsFunc(p.peers, isHeard) || slices.ContainsFunc(p.relays, isHeard)
+// updateContact checks that the edge hears all other edges, or most of the named edges and pop-agents. Otherwise a shard's leader may
+// serve other edges beyond a partition.
+func (p *peerTracker) updateContact(now clock.Millis, agents []*agentLink) {
+	heardCount := sliceutil.CountMatches(p.peers, func(other peer) bool { return now-other.receivedAt <= contactTimeout })
+	hearsAllEdges, nodeCount := heardCount == len(p.peers) && len(p.relays) == 0, len(p.peers)
+	if !p.env.Self.IsMember() {
+		heardCount, nodeCount = heardCount+1, nodeCount+1
+	}
+	for _, link := range agents {
+		if len(link.pops) == 0 {
+			continue
+		}
+		if nodeCount++; now-link.acceptedRequestAt <= contactTimeout {
+			heardCount++
+		}
+	}
+	hasContact := hearsAllEdges || 2*heardCount > nodeCount
 	trackSince(&p.contactSince, now, hasContact && now-p.updatedAt <= contactTimeout)
 	p.updatedAt = now
 }
 
-// isInformed reports whether the edge would know by now of a sibling that is ahead. It would not just after a pause or a partition.
+// isInformed reports whether the edge would know by now of a sibling that is ahead. It would not in a minority, or just after a pause.
 func (p *peerTracker) isInformed(now clock.Millis) bool {
 	return p.contactSince != 0 && now-p.contactSince >= contactTimeout && now-p.updatedAt <= contactTimeout
 }
@@ -141,7 +155,7 @@ func (p *peerTracker) isInformed(now clock.Millis) bool {
 func (e *Edge) exchangeHealth(now clock.Millis, own health) {
 	p, grantedPops := e.peers, e.tokens.listGrantedPops(now)
 	p.updateSiblings(now)
-	p.updateContact(now, e.tokens.acceptedAt)
+	p.updateContact(now, e.tokens.agents)
 	p.updateStart(now, own)
 	if p.handover.isDraining {
 		own = health{}

@@ -117,7 +117,8 @@ func (e *Edge) ShouldRedirect(now clock.Millis) bool {
 
 // ShouldRedirectRefusedJoin reports whether a sibling may admit a joiner that this edge has refused.
 func (e *Edge) ShouldRedirectRefusedJoin(now clock.Millis) bool {
-	return e.shouldRedirectSession(now, now, &player.Report{Path: topology.NoPop}, topology.NoPop)
+	// The last site of a cluster looks like a minority, so the edge stays ready there.
+	return !e.peers.own.hasBatches && !e.peers.isInformed(now) || e.shouldRedirectSession(now, now, &player.Report{Path: topology.NoPop}, topology.NoPop)
 }
 
 // shouldRedirectSession reports whether the session of report, which arrived at createdAt and is directed to moveTo, should use a sibling.

@@ -7,7 +7,7 @@
 **Cause.** An origin holds the last ceilings from 2.5 s after the end of the log that it has. The leader cancelled an undelivered decision only 2.5 s after its own time of effect, which is at least a period later.
 An edge counted as isolated only after 3 s without a message, and not at all before its first tick after a pause.
 
-**Fix.** An edge that is holding ignores such a decision until the leader has cancelled it, or has had the time to. It holds only if it has run and heard another node for the last 1.25 s, and otherwise answers 503.
+**Fix.** An edge that is holding ignores such a decision until the leader has cancelled it, or has had the time to. It holds only if it has run and [been in a majority](minority-site-serves-old-ceilings.md) for the last 1.25 s, and otherwise answers 503.
 
 A first attempt let the leader withhold a record that had committed late. That was redundant: edges already reject a batch whose nonce is over 1 s old, and it was the next batch that brought the decision.
 

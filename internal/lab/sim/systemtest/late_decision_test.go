@@ -9,6 +9,7 @@ import (
 	"kiwara.example/steer/internal/edge"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/engine"
+	"kiwara.example/steer/internal/lab/sim/scenario"
 	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/runtime/clock"
@@ -91,6 +92,43 @@ func TestEdgeThatIsPausedOrCutOffChangesNoListedSegment(t *testing.T) {
 			})
 			s.RunUntil(24 * second)
 			s.requireStableCeilings(36 * second)
+		})
+	}
+}
+
+func TestEdgeInAMinoritySiteChangesNoListedSegment(t *testing.T) {
+	t.Parallel()
+	for _, isPool := range []bool{false, true} {
+		t.Run(fmt.Sprint("isPool=", isPool), func(t *testing.T) {
+			t.Parallel()
+			world := newSharedScenario()
+			world.Topology.Regions, world.Cluster = 1, scenario.Cluster{Edges: 3, Shards: 1}
+			var options engine.Options
+			if isPool {
+				world.Cluster.Edges, options.EditDeployment = 1, engine.ConvertEdgesToPools
+			}
+			s := startSystem(t, world, options)
+			for len(s.Cluster.ListProcesses(config.RoleEdge)) < 3 {
+				s.Cluster.ListProcesses(config.RoleEdge)[0].StartDuplicate(nil, false)
+			}
+			var site []*cluster.Process
+			roles := []config.Role{config.RoleEdge, config.RolePopAgent, config.RoleController, config.RoleLedger, config.RoleAggregator}
+			for _, role := range roles {
+				site = append(site, s.Cluster.ListProcesses(role)[0])
+			}
+			s.RunUntil(22 * second)
+			s.Cluster.Partition(site, s.Cluster.ListProcesses(roles...))
+			s.requireStableCeilings(40 * second)
+			for index, p := range s.Cluster.ListProcesses(config.RoleEdge) {
+				s.callEdge(p, func(now clock.Millis, core *edge.Edge) {
+					if isServing := core.RequestSchedule(now, group.ID{}, 0).CompleteUntil != 0; isServing == (index == 0) {
+						t.Errorf("edge %d serves playlists: %t", index, isServing)
+					}
+					if index == 0 && (!core.LacksGroupDecisions(now) || !core.ShouldRedirectRefusedJoin(now)) {
+						t.Error("the edge in the minority keeps the standby, or the backend whose join it refuses")
+					}
+				})
+			}
 		})
 	}
 }
