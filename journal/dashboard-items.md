@@ -26,7 +26,7 @@ The causes are in [the counts](bugs/status-counts-twice.md) and [the causes](bug
 |---|---|
 | The lowest possible cap is far above the lowest rung's cost | It includes the credit that has been sold, which is the known issue `lowest_cap_includes_sold_credit`. |
 | Without a usage API, the spend is far above the logs | It is a bound. The dashboard now shows the range from the logged spend. After 12 replacements of members, $35.94 for a bill of $0.013 has become $0.0082 for $0.0078. The hung edges were not repeated. |
-| `Limits` | `steer status` already named shared playlists, and the dashboard now does. |
+| `Limits` | `steer status` already named shared playlists, and the dashboard now does. The low count did not repeat in simulation, where it is within 10% (`TestStatusCountsTheViewersOnSharedPlaylists`). |
 | "The cap of $4.00 is pending" | Fixed. |
 
 ## Not fixed

@@ -124,7 +124,11 @@ func (d *diagnosis) checkJoiners() {
 		if names := d.listPopNames(ledger.GetUnmeteredPops()); cause == causeMoney && len(names) > 0 {
 			text += "; viewers that do not report can only be estimated on PoPs without a usable meter: " + config.FormatNames(names)
 		}
-		d.addWithMagnitude(float64(count), Warning, kindJoinersWaiting, cause, "%d joiners are waiting for %s", count, text)
+		subject := "joiners are"
+		if count == 1 {
+			subject = "joiner is"
+		}
+		d.addWithMagnitude(float64(count), Warning, kindJoinersWaiting, cause, "%d %s waiting for %s", count, subject, text)
 	}
 }
 

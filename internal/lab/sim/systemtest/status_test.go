@@ -158,3 +158,13 @@ func TestOutagesMakeNoTrueMeterDoubtful(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusCountsTheViewersOnSharedPlaylists(t *testing.T) {
+	t.Parallel()
+	s := startSystem(t, newGroupScenario(scenario.PlayerShares{Passive: 1}, 0.5), engine.Options{})
+	for at := 60 * second; at < 240*second; at += 20 * second {
+		s.RunUntil(at)
+		budget := s.buildStatus().Budget
+		s.requireNear("manifest_viewer_count", float64(budget.ManifestViewerCount), s.measureAudience().viewerCount, 0.1)
+	}
+}
