@@ -17,6 +17,8 @@ type ViewerState struct {
 	AccessKbps               float64
 	BitrateKbps, CeilingKbps uint32
 	IsStalled                bool
+	// IsResuming means that the viewer was idle, and waits for a directive to play from Pop again.
+	IsResuming bool
 }
 
 // VisitViewers calls visit for each viewer whose time counts in the report.
@@ -29,7 +31,7 @@ func (p *Plant) VisitViewers(visit func(ViewerState)) {
 			}
 			state := ViewerState{
 				Session: part.sessions[index].id, Kind: v.kind, Region: part.region.ID, Cohort: int(v.cohort), Pop: topology.NoPop, AccessKbps: float64(v.accessKbps),
-				BitrateKbps: uint32(v.bitrateKbps), CeilingKbps: v.ceilingKbps, IsStalled: v.state == stateStalled,
+				BitrateKbps: uint32(v.bitrateKbps), CeilingKbps: v.ceilingKbps, IsStalled: v.state == stateStalled, IsResuming: part.sessions[index].isResuming,
 			}
 			if v.path != noPath {
 				state.Pop = part.region.Paths[v.path].Pop

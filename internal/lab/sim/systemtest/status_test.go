@@ -25,10 +25,13 @@ const cutWindowSeconds = 240
 // trueAudience is the plant's audience in one second.
 type trueAudience struct{ viewerCount, waitingCount, meanKbps float64 }
 
+// isRefusedResumption reports whether viewer has lost its seat in a pause, and waits as a joiner does.
+func isRefusedResumption(viewer plant.ViewerState) bool { return viewer.IsResuming && viewer.IsStalled }
+
 func (s *system) measureAudience() (audience trueAudience) {
 	var playingCount float64
 	s.Plant.VisitViewers(func(viewer plant.ViewerState) {
-		if viewer.Pop == topology.NoPop {
+		if viewer.Pop == topology.NoPop || isRefusedResumption(viewer) {
 			audience.waitingCount++
 			return
 		}
@@ -49,10 +52,16 @@ func runCapCut(t *testing.T, factor float64, check func(*system, *status.Cluster
 	s := startSystem(t, world, engine.Options{})
 	var monitor status.Monitor
 	var refusedCount float64
+	refusedResumptions := map[uint64]bool{}
 	for elapsed := clock.Millis(1); elapsed < 2*cutWindowSeconds; elapsed++ {
 		s.RunUntil(elapsed * second)
 		view := monitor.Observe(s.Cluster.FindLeader(config.RoleLedger, 0).GetNode().GetStatusSnapshot())
 		refusedCount += view.Audience.RefusedPerSecond
+		s.Plant.VisitViewers(func(viewer plant.ViewerState) {
+			if isRefusedResumption(viewer) && view.WaitingCount > 0 {
+				refusedResumptions[viewer.Session] = true
+			}
+		})
 		switch {
 		case elapsed == 100:
 			if finding := findFinding(view, "cap_limits_bitrate"); finding != nil {
@@ -67,7 +76,7 @@ func runCapCut(t *testing.T, factor float64, check func(*system, *status.Cluster
 	}
 	s.RunUntil(2 * cutWindowSeconds * second)
 	s.Plant.Finish()
-	s.requireNear("the sum of the refused joiners", refusedCount, float64(s.Plant.GetTally().Joins.RefusedCount), 0.1)
+	s.requireNear("the sum of the refused joiners", refusedCount, float64(s.Plant.GetTally().Joins.RefusedCount)+float64(len(refusedResumptions)), 0.1)
 	return billDollars
 }
 
