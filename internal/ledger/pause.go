@@ -28,25 +28,31 @@ const (
 // pauseTracker has the manifests that may return.
 type pauseTracker struct {
 	*message.Pause
-	// playingRate is that of the last update. highestRate and lowestRate are its range since its last rise.
-	playingRate, highestRate, lowestRate float64
+	// highestRate and lowestRate are the range of PlayingRate since its last rise.
+	highestRate, lowestRate float64
 	// pendingRate is the recent loss beyond the usual one that is below the threshold. It is negative for a return.
 	pendingRate float64
 	// joinedRate sums the arrivals, with the time constant suddenLength.
 	joinedRate float64
+	// droppedRate is the sudden losses that PausedRate lacks and no joiner has replaced, and returnedRate its recent returns. A gap in
+	// the reports, or a session that counts twice, is a loss and a return that must cancel each other.
+	droppedRate, returnedRate float64
 }
 
 // update follows elapsed, in which arrivedRate has joined. playingRate may still lack up to recentRate of the arrivals.
 func (p *pauseTracker) update(now, elapsed clock.Millis, playingRate, arrivedRate, recentRate float64) {
-	lossRate, exposure := p.playingRate+arrivedRate-playingRate, p.playingRate*elapsed.Seconds()
+	lossRate, exposure := p.PlayingRate+arrivedRate-playingRate, p.PlayingRate*elapsed.Seconds()
 	expectedRate := exposure * p.measureTurnover()
 	retention := math.Exp(-float64(elapsed) / float64(suddenLength))
-	p.joinedRate = retention*p.joinedRate + arrivedRate
+	p.joinedRate, p.returnedRate = retention*p.joinedRate+arrivedRate, retention*p.returnedRate
 	toleratedRate := max(0, usualLossFactor*min(exposure*numeric.DivideOrZero(p.LostRate, p.RateSeconds), (1-retention)*p.joinedRate)-expectedRate)
 	p.pendingRate = retention*p.pendingRate + lossRate - expectedRate
 	p.pendingRate -= min(max(0, p.pendingRate), toleratedRate)
 	decay := math.Exp(-float64(elapsed) / float64(departureMemory))
-	p.playingRate, p.LostRate, p.RateSeconds = playingRate, decay*p.LostRate+lossRate, decay*p.RateSeconds+exposure
+	p.droppedRate = max(0, decay*p.droppedRate-arrivedRate)
+	// An audience that appears without arrivals, as after a restore, must not cancel the later losses.
+	p.LostRate = max(decay*p.LostRate+lossRate, -pauseThresholdShare*playingRate)
+	p.highestRate, p.PlayingRate, p.RateSeconds = max(p.highestRate, p.PlayingRate), playingRate, decay*p.RateSeconds+exposure
 
 	// Where sessions are shorter than maxIdleLength, the shorter manifests of their successors soon repay a return.
 	leftRate := p.PausedRate * (1 - math.Exp(-max(0, p.measureTurnover()-1/maxIdleLength.Seconds())*elapsed.Seconds()))
@@ -59,20 +65,26 @@ func (p *pauseTracker) update(now, elapsed clock.Millis, playingRate, arrivedRat
 		p.highestRate, p.lowestRate = playingRate, playingRate
 	}
 	p.lowestRate = min(p.lowestRate, playingRate)
-	if max(p.pendingRate-recentRate, -p.pendingRate) > pauseThresholdShare*playingRate {
+	switch thresholdRate := pauseThresholdShare * playingRate; {
+	case p.pendingRate-recentRate > thresholdRate, p.pendingRate > recentRate && p.pendingRate <= p.returnedRate:
 		// Only the largest fall counts. The sum of the losses that joiners replace would grow until nobody could join.
-		pausedRate := max(0, min(p.PausedRate+p.pendingRate, max(p.PausedRate, p.highestRate-playingRate)))
-		if pausedRate > p.PausedRate {
+		addedRate := min(p.pendingRate, max(p.returnedRate, p.highestRate-playingRate-p.PausedRate))
+		if addedRate > p.returnedRate {
 			p.UntilMs = int64(now + maxIdleLength)
 		}
-		p.PausedRate, p.pendingRate = pausedRate, 0
+		p.PausedRate, p.droppedRate = p.PausedRate+addedRate, p.droppedRate+p.pendingRate-addedRate
+		p.returnedRate, p.pendingRate = max(0, p.returnedRate-addedRate), 0
+	case -p.pendingRate > thresholdRate:
+		removedRate := min(p.PausedRate, max(0, -p.pendingRate-p.droppedRate))
+		p.PausedRate, p.returnedRate = p.PausedRate-removedRate, p.returnedRate+removedRate
+		p.droppedRate, p.pendingRate = max(0, p.droppedRate+p.pendingRate), 0
 	}
 }
 
 // measureTurnover returns the usual loss in one second, as a share of the playing rate. It excludes the pause, since the staying of the
 // other players would otherwise count as a return.
 func (p *pauseTracker) measureTurnover() float64 {
-	priorRateSeconds := max(1, p.playingRate) * priorTurnoverLength.Seconds()
+	priorRateSeconds := max(1, p.PlayingRate) * priorTurnoverLength.Seconds()
 	usualRate := max(0, p.LostRate-p.PausedRate-max(0, p.pendingRate))
 	return (usualRate + priorRateSeconds/defaultSessionLength.Seconds()) / (p.RateSeconds + priorRateSeconds)
 }
@@ -82,7 +94,7 @@ func (p *pauseTracker) scale(factor float64) {
 	if p.FollowsGroups {
 		return
 	}
-	for _, rate := range []*float64{&p.PausedRate, &p.LostRate, &p.RateSeconds, &p.playingRate, &p.highestRate, &p.lowestRate, &p.pendingRate, &p.joinedRate} {
+	for _, rate := range []*float64{&p.PausedRate, &p.LostRate, &p.RateSeconds, &p.PlayingRate, &p.highestRate, &p.lowestRate, &p.pendingRate, &p.joinedRate, &p.droppedRate, &p.returnedRate} {
 		*rate *= factor
 	}
 }
@@ -106,11 +118,7 @@ func (l *leadership) reservePause(model *spending.CostModel, now, elapsed clock.
 	}
 	if p.FollowsGroups != model.FollowsGroups {
 		a.Pause = &message.Pause{FollowsGroups: model.FollowsGroups}
-		*p, arrivedRate = pauseTracker{Pause: a.Pause, playingRate: playingRate}, 0
-	}
-	if now-l.startedAt <= maxRoundGap {
-		// The first requests of the shards are no return.
-		p.playingRate, arrivedRate = playingRate, 0
+		*p = pauseTracker{Pause: a.Pause}
 	}
 	p.update(now, elapsed, playingRate, arrivedRate, admittedRate*numeric.DivideOrZero(float64(l.sumRecentArrivals()), a.ManifestRate))
 	pausedRate := max(0, min(p.PausedRate+p.pendingRate, admittedRate-playingRate))

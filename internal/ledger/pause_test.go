@@ -69,6 +69,37 @@ func TestPausedManifestsReturnWithinTheCap(t *testing.T) {
 	}
 }
 
+// The reports of the other players vanish and come back, as in a second pause and its end.
+func TestPauseOutlastsAGapInTheReports(t *testing.T) {
+	for name, restartsLeader := range map[string]bool{"same leader": false, "new leader": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newDeclaredAudienceWorld(t, manifestKinds["standard"], 4000)
+			addViewers := func(from, until float64) {
+				for seconds := from; seconds < until; seconds++ {
+					w.runUntil(seconds)
+					w.addViewers(1)
+				}
+			}
+			w.runUntil(300)
+			w.setPausedShare(0.6)
+			addViewers(330, 390)
+			w.runUntil(420)
+			w.isCut[w.shards[0].leader] = true
+			if restartsLeader {
+				w.restartLeader()
+			}
+			w.runUntil(435)
+			clear(w.isCut)
+			addViewers(560, 620)
+			w.runUntil(720)
+			w.setPausedShare(0)
+			w.runUntil(960)
+			requireWithin(t, "spend ratio", w.computeSpendRatio(3), 0.85, 1)
+		})
+	}
+}
+
 // The same messages come from an audience whose sessions have become shorter.
 func TestManifestsThatPauseAsFastAsOthersJoinReturnWithinTheCap(t *testing.T) {
 	t.Parallel()

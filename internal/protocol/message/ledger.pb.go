@@ -1415,6 +1415,8 @@ type Pause struct {
 	RateSeconds float64 `protobuf:"fixed64,4,opt,name=rate_seconds,json=rateSeconds,proto3" json:"rate_seconds,omitempty"`
 	// follows_groups means that the rates are numbers of members.
 	FollowsGroups bool `protobuf:"varint,5,opt,name=follows_groups,json=followsGroups,proto3" json:"follows_groups,omitempty"`
+	// playing_rate is that of the last round.
+	PlayingRate   float64 `protobuf:"fixed64,6,opt,name=playing_rate,json=playingRate,proto3" json:"playing_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1482,6 +1484,13 @@ func (x *Pause) GetFollowsGroups() bool {
 		return x.FollowsGroups
 	}
 	return false
+}
+
+func (x *Pause) GetPlayingRate() float64 {
+	if x != nil {
+		return x.PlayingRate
+	}
+	return 0
 }
 
 // SilentFloors is the floors or manifests of sessions that do not report.
@@ -2565,14 +2574,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\fchecked_rate\x18\x16 \x01(\x01R\vcheckedRate\x124\n" +
 	"\fmissing_peak\x18\x17 \x01(\v2\x11.steer.RecentPeakR\vmissingPeak\x12\x1d\n" +
 	"\n" +
-	"shown_rate\x18\x18 \x01(\x01R\tshownRate\"\xaa\x01\n" +
+	"shown_rate\x18\x18 \x01(\x01R\tshownRate\"\xcd\x01\n" +
 	"\x05Pause\x12\x1f\n" +
 	"\vpaused_rate\x18\x01 \x01(\x01R\n" +
 	"pausedRate\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x1b\n" +
 	"\tlost_rate\x18\x03 \x01(\x01R\blostRate\x12!\n" +
 	"\frate_seconds\x18\x04 \x01(\x01R\vrateSeconds\x12%\n" +
-	"\x0efollows_groups\x18\x05 \x01(\bR\rfollowsGroups\"\xe6\x01\n" +
+	"\x0efollows_groups\x18\x05 \x01(\bR\rfollowsGroups\x12!\n" +
+	"\fplaying_rate\x18\x06 \x01(\x01R\vplayingRate\"\xe6\x01\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12 \n" +
