@@ -47,7 +47,8 @@ The other side has sessions of a fixed length, and joiners that give up after 5 
 | A faster estimate of the departures that counts paused players | The pauses billed up to 1.45 again. |
 | The sum of all sudden losses | Batches of half the audience added up to 84% of the cap within 8 minutes, and joiners got the lowest rung. |
 | The fall from the peak of the last 4 to 8 minutes | Shorter manifests are such a fall too. The batches played 1,362 kbit/s. |
-| No tolerance beyond the turnover | The same feedback: sessions of 4 minutes fell from 2,620 to 985 kbit/s. The pauses billed 0.01 to 0.07 less. |
+| No tolerance beyond the turnover | The same feedback: sessions of 4 minutes fell from 2,620 to 985 kbit/s. The pauses billed up to 0.07 less. |
+| Every rise without arrivals as a return | A shard that was cut off for 15 s in a pause ended its reserve, and the bill was 1.22. A loss and a return that follow each other now cancel: 0.98. |
 | Subtracting each round's cut of the groups, beside other manifests | Replaced before it was measured: noise would have drained the pause. The members are now left out. |
 
 ## What no rule can fix

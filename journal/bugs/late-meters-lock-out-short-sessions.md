@@ -12,7 +12,7 @@ A trace of each round's money showed five causes. Their first guess, that depart
 | Manifests shrank with the likely spend, but seats come from what its bound leaves. Joiners waited while others got whole shares. | They shrink with both. An edge also drops the part of a manifest above the share that its seats cannot pay. |
 | The prior of the departure rate had the weight of 16,200 viewer-seconds, so a small audience learned its sessions' length in minutes, and one without reports never. | Its weight is 3,000, and its value the turnover that the meters show. |
 
-The first, the third and the shrinking took event 522 to 6.8% refused, and all to 0.6%, at a bill of 86% and a QoE of 1.69 instead of -2.79. The test of small audiences went from 19% to none, by the last cause.
+The first, the third and the shrinking took event 522 to 6.8% refused, and all to 0.6%, at a bill of 86% and a QoE of 1.69 instead of -2.79. The test of small audiences went from 19% to none, with the last cause and the edge's part of the fourth.
 
 **Cost.** Players that fail over unseen to a late meter count less if joiners replace them on the prompt one.
 
