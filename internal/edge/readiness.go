@@ -9,8 +9,8 @@ import (
 	"kiwara.example/steer/internal/runtime/clock"
 )
 
-// An edge is unready only beside a sibling that reaches all of its roles and PoPs, and has more roles, more PoPs or more room. That is a
-// strict order, so a region's best edges stay ready. Where each of two edges has something that the other lacks, both stay ready, and
+// An edge is unready only if each of its regions has a sibling that reaches all of its roles and PoPs, and has more roles, PoPs or room. That
+// is a strict order, so a region's best edges stay ready. Where each of two edges has something that the other lacks, both stay ready, and
 // each redirects the sessions that it cannot serve.
 
 // healthierDelay is how long a sibling must stay healthier. It exceeds the time by which two edges differ in noticing
@@ -58,14 +58,11 @@ func (e *Edge) updateReadiness(now clock.Millis, own health, grantedPops []uint3
 			continue
 		}
 		isIsolated = false
-		servesAllRegions := p.servesAllRegions(other.entry)
-		hasAllPops := !e.hasFurtherPop(now, grantedPops, other.report.GrantedPops)
-		if own.isWorseThan(getHealth(other.report)) {
-			isWorse, isInferior = true, isInferior || hasAllPops || !servesAllRegions
-		}
-		if !other.isAvailable() || !servesAllRegions {
+		isWorse = isWorse || own.isWorseThan(getHealth(other.report))
+		if !other.isAvailable() || !p.servesAllRegions(other.entry) {
 			continue
 		}
+		hasAllPops := !e.hasFurtherPop(now, grantedPops, other.report.GrantedPops)
 		hasFurtherPop := e.hasFurtherPop(now, other.report.GrantedPops, grantedPops)
 		isBehindAny = isBehindAny || hasFurtherPop
 		if getHealth(other.report) != own {
@@ -77,6 +74,7 @@ func (e *Edge) updateReadiness(now clock.Millis, own health, grantedPops []uint3
 		}
 		isInferior = isInferior || hasAllPops && p.isFull && !other.report.IsFull
 	}
+	isInferior = isInferior || isWorse && e.hasBetterRolesInAllRegions(now, own, grantedPops)
 	isBehindHalf := 2*betterCount >= equalRoleCount
 	isWorking := func(pop uint32) bool {
 		return e.isPopAllowedForAnyCohort(now, topology.PopID(pop)) && !e.dispatcher.IsPopFailing(topology.PopID(pop))
@@ -86,6 +84,18 @@ func (e *Edge) updateReadiness(now clock.Millis, own health, grantedPops []uint3
 	trackSince(&p.behindHalfSince, now, isBehindHalf)
 	trackSince(&p.behindAnySince, now, isBehindAny)
 	trackSince(&p.isolatedSince, now, isIsolated)
+}
+
+// hasBetterRolesInAllRegions reports whether each region of the edge has a sibling that reaches more roles, and that region's part of grantedPops.
+func (e *Edge) hasBetterRolesInAllRegions(now clock.Millis, own health, grantedPops []uint32) bool {
+	t := e.GetTopology()
+	return !slices.ContainsFunc(t.ListEdgeRegions(e.env.Self), func(region topology.RegionID) bool {
+		pops := slices.DeleteFunc(slices.Clone(grantedPops), func(pop uint32) bool { return !slices.Contains(t.Regions[region].Pops, topology.PopID(pop)) })
+		return !slices.ContainsFunc(e.peers.siblings, func(other sibling) bool {
+			return other.report != nil && own.isWorseThan(getHealth(other.report)) && slices.Contains(t.Regions[region].Edges, other.entry) &&
+				!e.hasFurtherPop(now, pops, other.report.GrantedPops)
+		})
+	})
 }
 
 // hasFurtherPop reports whether pops has one that this edge's viewers may use, and that otherPops lacks. Both are in ascending order.

@@ -3,6 +3,8 @@ package edge
 import (
 	"testing"
 
+	"kiwara.example/steer/internal/config"
+	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/protocol/message"
@@ -76,4 +78,35 @@ func TestEdgeServesNoPlaylistOfAShardWhoseRecordsOnlyAPeerGets(t *testing.T) {
 	deliverRecords(1, f.edges[:]...)
 	deliverRecords(10)
 	expectServing("without a leader", true, true)
+}
+
+func TestEdgeGivesWayOnlyIfEachOfItsRegionsHasABetterOne(t *testing.T) {
+	deployment := roletest.NewDeployment()
+	deployment.Regions = append(deployment.Regions, config.Region{Name: "south"})
+	deployment.Pops[1].Region, deployment.Nodes[0].Regions = "south", []string{"north", "south"}
+	deployment.Nodes = append(deployment.Nodes, config.Node{Name: "edge-3", Role: config.RoleEdge, Regions: []string{"south"}})
+	deployment.ApplyDefaults()
+	allPops := []uint32{0, 1, 2}
+	for description, c := range map[string]struct {
+		report   *message.EdgeHealth
+		expected bool
+	}{
+		"is unreachable":        {nil, false},
+		"lacks the same role":   {&message.EdgeHealth{HasTokens: true, GrantedPops: allPops}, false},
+		"lacks a PoP of south":  {&message.EdgeHealth{HasTokens: true, HasBatches: true}, false},
+		"is better in all ways": {&message.EdgeHealth{HasTokens: true, HasBatches: true, GrantedPops: allPops}, true},
+	} {
+		env, _ := roletest.NewEnvironment("edge-1", 1)
+		env.Settings = settings.NewInitial(deployment)
+		e := New(env, nil)
+		e.Receive(roletest.Start, "edge-2", &message.EdgeHealth{HasTokens: true, HasBatches: true, GrantedPops: allPops})
+		if c.report != nil {
+			e.Receive(roletest.Start, "edge-3", c.report)
+		}
+		e.peers.updateSiblings(roletest.Start)
+		e.updateReadiness(roletest.Start, health{hasTokens: true}, allPops)
+		if isInferior := e.peers.inferiorSince != 0; isInferior != c.expected {
+			t.Errorf("the edge gives way: %t, if north has a better edge and that of south %s", isInferior, description)
+		}
+	}
 }
