@@ -31,4 +31,4 @@ The causes are in [the counts](bugs/status-counts-twice.md) and [the causes](bug
 
 ## Not fixed
 
-With all viewers at the lowest rung under a pending cap, the forecast began at 1.6 times the window's bill in simulation, and converged. Under a cap that only limits the bitrate, it is within 10% from the second minute on.
+With all viewers at the lowest rung under a pending cap, the forecast began at 1.6 times the window's bill in simulation, and converged. The measured rate was up to 1.5 times the true one, probably through the offsets, which average over 90 s. No fix was tried: it is the known issue `forecast_lags_a_deep_cut`. Under a cap that only limits the bitrate, it is within 10% from the second minute on.

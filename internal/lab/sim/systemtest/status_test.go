@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -130,8 +131,10 @@ func TestStatusNamesTheCapThatLimitsTheBitrate(t *testing.T) {
 // A ninth of the cap cannot pay for the lowest rung of the present audience. A refused joiner retries at another edge.
 func TestStatusCountsEachViewerAndWaitingJoinerOnce(t *testing.T) {
 	t.Parallel()
-	runCapCut(t, 0.11, func(s *system, view *status.Cluster) {
+	var highestForecast float64
+	billDollars := runCapCut(t, 0.11, func(s *system, view *status.Cluster) {
 		audience := s.measureAudience()
+		highestForecast = max(highestForecast, view.Budget.ForecastDollars)
 		s.requireNear("viewer_count", float64(view.Audience.ViewerCount), audience.viewerCount, 0.02)
 		s.requireNear("waiting_count", float64(view.WaitingCount), audience.waitingCount, 0.1)
 		s.requireNear("mean_bitrate_kbps", view.Audience.MeanBitrateKbps, audience.meanKbps, 0.02)
@@ -140,6 +143,11 @@ func TestStatusCountsEachViewerAndWaitingJoinerOnce(t *testing.T) {
 			s.requireOpenFinding(view, "cap_pending", status.FormatDollars(budget.CapDollars))
 		}
 	})
+	var err error
+	if ratio := highestForecast / billDollars; ratio > 1.1 {
+		err = fmt.Errorf("the highest forecast is %.2f times the bill, expected at most 1.1", ratio)
+	}
+	require.ExpectedFailure(t, "forecast_lags_a_deep_cut", `is 1\.[1-6]\d times`, err)
 }
 
 func TestOutagesMakeNoTrueMeterDoubtful(t *testing.T) {
