@@ -24,6 +24,14 @@ func (l *Ledger) AuditFreezes(now clock.Millis, orders []*message.Freeze) {
 	}
 }
 
+// GetLastFreezeTime returns the time of the newest freeze order in the log, or 0.
+func (s *State) GetLastFreezeTime() clock.Millis {
+	if len(s.auditedFreezesMs) == 0 {
+		return 0
+	}
+	return clock.Millis(s.auditedFreezesMs[len(s.auditedFreezesMs)-1])
+}
+
 func (s *State) isFreezeUnaudited(order *message.Freeze) bool {
 	index, found := slices.BinarySearch(s.auditedFreezesMs, order.ChangedAtMs)
 	return !found && (index > 0 || len(s.auditedFreezesMs) < retainedFreezeCount)

@@ -5,7 +5,8 @@
 **Cause.** The ledger's state has only the times of the orders, and a backup omitted `freeze.pb`.
 
 **Fix.** A backup copies that file, and a restore writes the newest order of its backups. A later order of any node still wins.
+A second model-run test lost the freeze with a backup of 5a9f0395, which lacks the file. A ledger's restore now also takes the order from the audit log.
 
-**Cost.** None. A backup of an earlier release has no order.
+**Cost.** For such a backup, the log since its last order is read once more. A pruned order is lost.
 
-**Test.** `TestRestoreKeepsTheNewestFreezeOrderOfItsBackups`.
+**Tests.** `TestRestoreKeepsTheNewestFreezeOrderOfItsBackups` and `TestRestoreTakesTheFreezeOrderFromTheLogOfAnEarlierReleasesBackup`.

@@ -13,8 +13,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"kiwara.example/steer/internal/admin/minutes"
-	"kiwara.example/steer/internal/admin/status"
-	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/durable"
 	"kiwara.example/steer/internal/storage/vfs"
@@ -105,40 +103,6 @@ func (d Directory) copyLogSamples(destination Directory) error {
 
 func (d Directory) writeLogSamplesDigest(digest []byte) error {
 	return durable.WriteMessage(d.FileSystem, filepath.Join(d.Path, datadir.LogSamplesDigestFile), wrapperspb.Bytes(digest))
-}
-
-// readFreeze returns nil unless d has a freeze order that is known to be of the deployment deploymentID.
-func (d Directory) readFreeze(deploymentID string) (*message.Freeze, error) {
-	order := &message.Freeze{}
-	ownerID, err := durable.ReadOwnedMessage(d.FileSystem, filepath.Join(d.Path, datadir.FreezeFile), order)
-	if err != nil || ownerID != deploymentID || order.ChangedAtMs == 0 {
-		return nil, ignoreMissing(err)
-	}
-	return order, nil
-}
-
-// writeFreeze does nothing if order is nil.
-func (d Directory) writeFreeze(order *message.Freeze, deploymentID string) error {
-	if order == nil {
-		return nil
-	}
-	return durable.WriteOwnedMessage(d.FileSystem, filepath.Join(d.Path, datadir.FreezeFile), order, deploymentID)
-}
-
-// findNewestFreeze returns the newest freeze order of the directories at paths, or nil.
-func findNewestFreeze(fileSystem vfs.FS, paths []string, deploymentID string) (newest *message.Freeze, err error) {
-	for _, path := range paths {
-		backup := Directory{fileSystem, path}
-		order, err := backup.readFreeze(deploymentID)
-		// The files of format version 1, which has no identity, have no checksum and no owner.
-		if identity, _ := datadir.ReadIdentity(fileSystem, path); err != nil && identity != nil {
-			return nil, err
-		}
-		if status.CompareFreezes(order, newest) > 0 {
-			newest = order
-		}
-	}
-	return newest, nil
 }
 
 // verifyLogSamplesDigest accepts any content in a data directory, and in a backup of an earlier release.

@@ -7,8 +7,13 @@ import (
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/require"
+	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/disk"
+	"kiwara.example/steer/internal/lab/sim/engine"
+	"kiwara.example/steer/internal/lab/sim/scenario"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
+	"kiwara.example/steer/internal/runtime/node"
 	"kiwara.example/steer/internal/storage/datadir"
 	"kiwara.example/steer/internal/storage/durable"
 )
@@ -31,5 +36,29 @@ func TestRestoreKeepsTheNewestFreezeOrderOfItsBackups(t *testing.T) {
 	ownerID, err := durable.ReadOwnedMessage(image, filepath.Join("/data", datadir.FreezeFile), &restored)
 	if !restored.Frozen || ownerID != options.DeploymentID {
 		t.Errorf("the restored order is %v of %q with the error %v, expected %v", &restored, ownerID, err, orders[0])
+	}
+}
+
+func TestRestoreTakesTheFreezeOrderFromTheLogOfAnEarlierReleasesBackup(t *testing.T) {
+	parsed, err := scenario.Parse("test.yaml", []byte(testScenario))
+	require.NoError(t, err)
+	simulation, err := engine.New(parsed, engine.Options{})
+	require.NoError(t, err)
+	c, image := simulation.Cluster, disk.New()
+	simulation.RunUntil(10 * clock.Second)
+	c.FindLeader(config.RoleLedger, 0).Submit(cluster.CallFunc(func(now clock.Millis, n *node.Node) {
+		n.SetFreeze(&message.Freeze{ChangedAtMs: int64(now), Frozen: true})
+	}))
+	_, err = simulation.Finish()
+	require.NoError(t, err)
+	_, err = listDirectories(c, config.RoleLedger)[0].BackUp(Directory{image, "/backup"})
+	require.NoError(t, err)
+	require.NoError(t, image.Remove(filepath.Join("/backup", datadir.FreezeFile)))
+	_, err = Directory{image, "/data"}.Restore(RestoreOptions{
+		Topology: c.GetTopology(), Self: c.GetTopology().FindNode("ledger-1"), DeploymentID: c.GetDeploymentID(), Now: 1, BackupPaths: []string{"/backup"},
+	})
+	require.NoError(t, err)
+	if order, err := (Directory{image, "/data"}).readFreeze(c.GetDeploymentID()); !order.GetFrozen() {
+		t.Errorf("the restored order is %v with the error %v, expected a freeze", order, err)
 	}
 }

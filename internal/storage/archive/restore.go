@@ -47,6 +47,7 @@ func (d Directory) Restore(options RestoreOptions) (result RestoreResult, err er
 	self := options.Self
 	restore := replica.RestoreOptions{FileSystem: d.FileSystem, DataDirectory: d.Path, Self: topology.NodeID(self.Name),
 		BackupDirectories: options.BackupPaths, Now: options.Now}
+	var freeze *message.Freeze
 	switch self.Role {
 	case config.RoleController:
 		restore.Groups = controller.ListGroups(options.Topology)
@@ -61,7 +62,14 @@ func (d Directory) Restore(options RestoreOptions) (result RestoreResult, err er
 	case config.RoleLedger:
 		restore.Groups = ledger.ListGroups(options.Topology)
 		restore.EncodeHalt = func(source replica.RestoreSource, term uint64) (_ []byte, err error) {
-			result.Settings, err = buildRestoredSettings(source.Log, options)
+			state := ledger.NewState()
+			if err := source.Log.Replay(audit.End, audit.End, state); err != nil {
+				return nil, err
+			}
+			if freeze, err = findAuditedFreeze(source.Log, state.GetLastFreezeTime(), freeze); err != nil {
+				return nil, err
+			}
+			result.Settings, err = buildRestoredSettings(state, options)
 			halt := &message.Halt{Term: term, AtMs: int64(options.Now), Reason: describeLoss(source), Settings: result.Settings}
 			return message.Encode(&message.LedgerRecord{Change: &message.LedgerRecord_Halt{Halt: halt}}), err
 		}
@@ -108,11 +116,7 @@ func describeLoss(source replica.RestoreSource) string {
 		source.Last.Index, source.LastAt.Time().Format(time.RFC3339Nano))
 }
 
-func buildRestoredSettings(log audit.Log, options RestoreOptions) (*message.Settings, error) {
-	state := ledger.NewState()
-	if err := log.Replay(audit.End, audit.End, state); err != nil {
-		return nil, err
-	}
+func buildRestoredSettings(state *ledger.State, options RestoreOptions) (*message.Settings, error) {
 	if state.GetSettings() == nil {
 		return nil, errors.New("the backup ends before the first version of the settings")
 	}
