@@ -186,7 +186,7 @@ The budget for machines was then used up. The table is of the second run. Shares
 | Move the herd | 2.5 s | 7, 7, 9 s | 23, 162 ms | 13, 34, 0, 5, 48 | Not examined; the last four were neither slow nor lagging |
 | Reconnect 1.2 million | 9 s for a module, 13 for a steady standard player | 17, 18, 19 s | 34, 4,120 ms | 23, 46, 0, 10, 21 | Full edges, and the slowest machines had 4 to 8% idle |
 
-## What stands in the way now
+## What stood in the way after the third attempt
 
 1. **Many small edges.** A limit of 20,000 files needs 477 edges of 8,400 viewers. With 840 viewers, one took 0.08 core in a region of 9 and 0.15 in a region of 126, where each sends its health to all others twice a second. That is about a third of its
    0.32 cores at full size. The edges take 39 µs for a viewer's second there, which is 4.3 times the kernel's limit, against 20 µs on one machine. Higher limits of files and pools would avoid it, and neither was run.
@@ -202,3 +202,44 @@ The next run needs the default number of edges, a core for each pop-agent of a l
 
 Why do the generators of the largest region lag in the first seconds and after the cut, and which joins are refused? The announcements that a generator receives grow with its region, so one machine does not show that.
 The smallest cluster that does has that region alone: 1.06 million viewers and 126 edges. The full size then checks the headroom after the fixes of the pop-agent.
+
+## The fourth attempt: the runs
+
+Each ran once, with five ledgers, five replicas and the ledger's leader in the lost site.
+
+**The largest region alone** ran for 135 s on 132 machines, at 14ff0d4a, with three of its player processes on each machine. At full size a machine has at most one. Three slow machines of 60 collapsed at time 0 and never recovered, so the run failed with a lag of 16 s.
+Its profiles were the answer. Gates' streams took 32% of a generator at time 0, and 28% of an edge; 17% of an edge after the cut. [That is fixed](bugs/adopted-sessions-flood-gates.md), in three changes that we did not time apart. Each process also checks the health of each edge
+with a connection a second, 180 times what one balancer would. Half of the 830 refused joins went to a lost edge in the 3 s before the balancers noticed, and the rest fell into the reconnections.
+
+**4 million** ran at 9a7011af on 489 machines with 1,960 cores: 477 edges at two to a machine, 216 machines of players, and four pop-agents to a machine. The players got the machines that had been fastest in a test of 16 s, and the sites drew theirs at random from the rest.
+
+| | All 216 machines of players | The 208 that lagged under 1 s | Goal |
+|---|---|---|---|
+| Violations | None | | None |
+| Generator's lag | **208 s** | 0.93 s | 1 s |
+| Stalls, ppm | **281** | 128 | 208, twice the earlier simulation's |
+| kbit/s | 3,713 | | 3,591, or 95% of its 3,780 |
+| Reconnection: median, p99 | 8.5, **46 s** | 8.5, 14.6 s | 15 s |
+| Refused joins | **1.01%** | About **0.7%** | 0.5% |
+| Moves an hour | 9.9 | | The simulation has 10 |
+
+**The run failed.** The hosts withheld 16% of the edges' processor time. They took 57 to 90% from the machine that lagged by 208 s, and over half at some time from three more of the eight. The test of 16 s did not predict that: those four had been among the best.
+The other four lagged by 1 to 16 s with at most a third withheld. So late a generator does not show that the promises hold, but neither of the exceeded headrooms nor the doubled moves came back.
+
+Of the 4,018 refused joins, about 1,320 went to a lost edge right after the cut, which alone is 0.33% of all joins. Most others were timeouts, and about 700 got 429. We did not trace the 429s. The refusals would have failed the run without the late machines too.
+
+| Phase | Limit | 50%, 90%, last machine | Replies: p50, p99 | Computing, sending, disk, host, idle % | Why the last were last |
+|---|---|---|---|---|---|
+| Start | 0.6 s | 2.5, 2.6, 3.4 s | | 7, 13, 0.1, 11, 69 | Hosts withheld half of their time |
+| Connect 3.6 million | 0.9 s | 59, 59, 60 s | | 9, 19, 0, 17, 56 | The generator paces them |
+| Steady play | 36 cores of edges | The edges took 165 cores over the whole run | 23, 458 ms | 11, 28, 0, 16, 45 | |
+| Move the herd | 2.5 s | 6, 8, 9 s | 27, 549 ms | 12, 30, 0, 18, 40 | Not examined; one of the last four was starved |
+| Reconnect 1.2 million | 9 s for a module, 13 for a steady standard player | 15, 16 s, never | 28, 1,461 ms | 20, 38, 0, 12, 30 | Two machines that were already late |
+
+During the reconnections the edges wrote 0.86 million grants a second, against 3.1 million before, and replies took 1.5 s at p99, against 4.1 s. The two runs had other machines and numbers of edges.
+
+## What stands in the way now
+
+1. **One starved machine of 216 fails a run.** It needs machines with reserved cores. We did not repeat the run, since we had no fix for that.
+2. **Joins at a lost edge take two thirds of the goal for refusals.** The generator counts a join whose request failed as refused, although the example backend would ask another edge within the viewer's request. Changing that would make the check more lenient.
+3. **The edges' cost** is unchanged, at 41 µs for a viewer's second, or 4.6 times the kernel's limit. The third attempt's reasons hold.
