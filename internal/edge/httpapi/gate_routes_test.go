@@ -219,6 +219,18 @@ func TestSessionWithoutAGateIsAnnouncedOnlyForALimitedTime(t *testing.T) {
 	})
 }
 
+func TestGateTakesNoAnnouncedCeilingThatIsEnding(t *testing.T) {
+	runPushWorld(t, 1, func(w *pushWorld) {
+		e, first, second := w.edges[0], w.startGate(), w.startGate()
+		e.push(1500, 1)
+		first.request(1)
+		w.advance(hold.Duration() - time.Second)
+		e.push(600, 1)
+		second.request(1)
+		second.expectGrants("1:600")
+	})
+}
+
 func TestCutFollowsASessionToAnotherGateOfItsPop(t *testing.T) {
 	for _, delay := range []time.Duration{0, 2 * pushstream.AnnouncementLifetime} {
 		runPushWorld(t, 2, func(w *pushWorld) {

@@ -159,9 +159,14 @@ func (s *Subscriber[Edge]) verifyGrant(text string) (gate.Grant, error) {
 	return grant, err
 }
 
+// convertTime returns the gate's time for edgeMs on the edge's clock.
+func (t *stream[Edge]) convertTime(edgeMs int64) time.Time {
+	return t.sentAt.Add(time.Duration(edgeMs-t.openedAtMs) * time.Millisecond)
+}
+
 func (s *Subscriber[Edge]) deliverGrant(received receivedGrant[Edge], grant gate.Grant) {
 	source := received.stream
-	signedAt := source.sentAt.Add(time.Duration(grant.SignedAtMs-source.openedAtMs) * time.Millisecond)
+	signedAt := source.convertTime(grant.SignedAtMs)
 	lag := received.receivedAt.Sub(signedAt)
 	s.OnPush(source.edge, grant, received.text, signedAt.Add(min(lag, 0)))
 	if lag.Abs() > maxPushLag {

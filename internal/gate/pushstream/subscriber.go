@@ -103,9 +103,11 @@ func (s *Subscriber[Edge]) RecordRequest(session uint64) (isUnannounced bool) {
 	}
 	s.mutex.Unlock()
 	for _, held := range announced {
-		if grant, err := s.verifyGrant(held.text); err != nil {
+		grant, err := s.verifyGrant(held.text)
+		// A ceiling that stepped down here before its renewal arrived could not rise again in a freeze. Without it, the gate asks an edge.
+		if ceilingMs := grant.Steps[0].UntilMs; err != nil {
 			held.stream.fail(err)
-		} else {
+		} else if ceilingMs == 0 || held.stream.convertTime(grant.SignedAtMs+ceilingMs).Sub(now) > batchInterval {
 			s.deliverGrant(held, grant)
 		}
 	}
