@@ -6,11 +6,13 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"kiwara.example/steer/internal/config/settings"
 	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi/audience"
 	"kiwara.example/steer/internal/protocol/playback"
+	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
 	"kiwara.example/steer/internal/signing"
 )
@@ -37,6 +39,7 @@ type catalog struct {
 	signingKeys *signing.Keys
 	signer      *signing.Signer
 	signerErr   error
+	served      servedTokens
 }
 
 func (c *catalog) isCurrent(options *Options) bool {
@@ -50,8 +53,14 @@ func (s *Server) getCatalog() *catalog {
 	}
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
-	if !s.catalog.Load().isCurrent(&s.options) {
-		s.catalog.Store(newCatalog(&s.options))
+	if previous := s.catalog.Load(); !previous.isCurrent(&s.options) {
+		next := newCatalog(&s.options)
+		if next.signingKeys != previous.signingKeys {
+			next.served.keysChangedAt = clock.FromTime(time.Now())
+		} else if len(next.served.pops) == len(previous.served.pops) {
+			next.served = previous.served
+		}
+		s.catalog.Store(next)
 	}
 	return s.catalog.Load()
 }
@@ -70,6 +79,7 @@ func newCatalog(options *Options) *catalog {
 		proxies:   audience.NewTrustedProxies(t.Deployment.Audience),
 		popByName: map[string]topology.PopID{}, popNameByOrigin: map[string][]byte{},
 	}
+	c.served.pops = make([]servedTimes, len(t.Pops))
 	c.probePaths = newProbePaths(t.Deployment.Pops)
 	c.signingKeys = options.GetSigningKeys()
 	c.signer, c.signerErr = signing.NewSigner(t.Deployment, c.signingKeys)

@@ -21,7 +21,7 @@ func (b *logBatch) sampleLine(state *playback.State, pop *topology.Pop, request 
 		b.samples = make([]latelog.Sample, len(b.catalog.topology.Deployment.Providers))
 	}
 	b.samples[pop.Provider].AddLine(state.Session, func() latelog.Line {
-		m, _ := b.convertLine(state, pop, request)
+		m, _ := b.convertLine(state, request)
 		// A log that joins CMCD's headers has their separators even if all are absent.
 		return latelog.Line{
 			At: request.At, ByteCount: request.ByteCount, HasError: m.ErrorCount > 0,

@@ -16,7 +16,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"kiwara.example/steer/internal/config"
-	"kiwara.example/steer/internal/config/topology"
 	"kiwara.example/steer/internal/edge/httpapi/cdnlog"
 	"kiwara.example/steer/internal/edge/httpapi/cmcd"
 	"kiwara.example/steer/internal/edge/polling"
@@ -26,7 +25,6 @@ import (
 	"kiwara.example/steer/internal/protocol/telemetry"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/runtime/pki"
-	"kiwara.example/steer/internal/signing"
 )
 
 const (
@@ -85,6 +83,8 @@ type logBatch struct {
 	prefixHash  uint64
 	result      logResult
 	badKeyCount int
+	// isFalseRefusal is the result of servedTokens.judgeRequest for the current line.
+	isFalseRefusal bool
 	// flushedAt is the time of the last entry into the core, or 0.
 	flushedAt clock.Millis
 }
@@ -214,6 +214,7 @@ func (b *logBatch) addLine(line []byte) error {
 	t := b.catalog.topology
 	b.addSpend(&request, path, hash)
 	if isKnown {
+		b.isFalseRefusal = t.Pops[path].Gate == "" && b.catalog.served.judgeRequest(path, &state, &request)
 		b.sampleLine(&state, &t.Pops[path], &request)
 	}
 	lacksBytes := request.LacksBytes && t.Pops[path].IsDeclared
@@ -225,7 +226,7 @@ func (b *logBatch) addLine(line []byte) error {
 	case request.At < b.flushedAt-telemetry.MaxWindow:
 		b.result.Stale += countUnless(lacksBytes)
 	default:
-		measurement, badKeyCount := b.convertLine(&state, &t.Pops[path], &request)
+		measurement, badKeyCount := b.convertLine(&state, &request)
 		b.badKeyCount += badKeyCount
 		converted := polling.Record{State: state, Source: b.source, Measurement: measurement}
 		converted.Measurement.At = request.At
@@ -246,7 +247,7 @@ func countUnless(isInvalid bool) int {
 	return 1
 }
 
-func (b *logBatch) convertLine(state *playback.State, pop *topology.Pop, request *cdnlog.Request) (m polling.Measurement, badKeyCount int) {
+func (b *logBatch) convertLine(state *playback.State, request *cdnlog.Request) (m polling.Measurement, badKeyCount int) {
 	var record cmcd.Record
 	record.ParseQueryValue(request.CMCD)
 	badKeyCount = record.BadKeyCount
@@ -255,21 +256,12 @@ func (b *logBatch) convertLine(state *playback.State, pop *topology.Pop, request
 	}
 	record.URL = nil
 	record.SetResponseCode(request.Status, request.Status != 0)
-	if isFalseRefusal(pop, request) {
+	if b.isFalseRefusal {
 		record.SetResponseCode(0, true)
 	}
 	// A gate may have served another rendition than the player's CMCD names.
 	record.BitrateKbps = cmp.Or(request.ServedKbps, record.BitrateKbps)
 	return b.catalog.convertRecord(state, &record), badKeyCount
-}
-
-// isFalseRefusal reports whether pop has refused a valid token for no reason of steer's, as it does if it lacks a signing key.
-func isFalseRefusal(pop *topology.Pop, request *cdnlog.Request) bool {
-	if pop.Gate != "" || request.Status != http.StatusUnauthorized && request.Status != http.StatusForbidden {
-		return false
-	}
-	_, coverage := signing.ParseToken(request.Token)
-	return coverage.ExpiresAt == 0 || request.At < coverage.ExpiresAt
 }
 
 // flushRecords runs inside Options.Do.

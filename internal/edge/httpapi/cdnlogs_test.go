@@ -71,6 +71,29 @@ func TestRefusalOfAValidSessionBlamesOnlyAPopWithoutAGate(t *testing.T) {
 	}
 }
 
+func TestRefusalOfOneViewerDoesNotBlameAPopThatServesOthers(t *testing.T) {
+	f := newFixture(t)
+	f.server.getCatalog().topology.Pops[popA].Gate = ""
+	countErrors := func(v *viewer, status int) uint32 {
+		delivery := logtest.BuildDelivery(config.DefaultLogFormatName, string(pki.LogStream), []logtest.Entry{v.buildLogEntry(status, "")})
+		v.postLog("", string(delivery.Body))
+		return v.edge.lastRecord.Measurement.ErrorCount
+	}
+	served, blocked := f.startPlaying(popA), f.startPlaying(popA)
+	countErrors(served, http.StatusOK)
+	expectEqual(t, "errors beside a served viewer", countErrors(blocked, http.StatusForbidden), 0)
+
+	*f.now += clock.Second
+	f.server.getCatalog().served = servedTokens{keysChangedAt: *f.now, pops: make([]servedTimes, popB+1)}
+	countErrors(served, http.StatusOK)
+	signedAnew := f.startPlaying(popA)
+	expectEqual(t, "errors of the first token of new keys", countErrors(signedAnew, http.StatusForbidden), 1)
+	expectEqual(t, "errors of a token of the earlier keys", countErrors(blocked, http.StatusForbidden), 0)
+
+	*f.now += servedMemory + clock.Second
+	expectEqual(t, "errors while nobody is served", countErrors(blocked, http.StatusForbidden), 1)
+}
+
 func TestLogTimesAndCMCDPrefixesAreRead(t *testing.T) {
 	now := startTime + 4*interval
 	for _, timestamp := range []any{
