@@ -5,6 +5,7 @@ import (
 
 	"kiwara.example/steer/internal/protocol/message"
 	"kiwara.example/steer/internal/protocol/telemetry"
+	"kiwara.example/steer/internal/runtime/clock"
 )
 
 const (
@@ -45,6 +46,34 @@ func TestFailureBeginsAndEndsWithItsEvidence(t *testing.T) {
 					t.Errorf("%s: the state after phase %d is %v with isDeclared %t, expected %v", name, index, state, isDeclared, next.expected)
 				}
 			}
+		}
+	}
+}
+
+func TestLossOfAnEdgeIsNoEvidenceOfAFailure(t *testing.T) {
+	for _, laterFailingCount := range []float32{4, 7} {
+		w := newWorld(false)
+		observe := func(edge uint64, samples telemetry.Samples) {
+			observation := samples.Encode()
+			observation.OldestMs = int64(w.now - clock.Second)
+			w.RecordObservation(w.now, edge, observation)
+		}
+		isFailing := false
+		for step := range 14 {
+			w.now += 250
+			// The busy edge's last observation is dropped at step 8.
+			if step < 4 {
+				observe(1, telemetry.Samples{ProgressCount: 100})
+			}
+			if step <= 8 {
+				observe(2, telemetry.Samples{ProgressCount: 2, FailingCount: 4})
+			} else {
+				observe(2, telemetry.Samples{ProgressCount: 2, FailingCount: laterFailingCount})
+			}
+			isFailing = isFailing || w.GetSignal(w.now).State == failing
+		}
+		if expected := laterFailingCount > 4; isFailing != expected {
+			t.Errorf("with %g failures after 4, the PoP is failing: %t, expected %t", laterFailingCount, isFailing, expected)
 		}
 	}
 }

@@ -45,6 +45,9 @@ type Market struct {
 	bids         []shardBid
 	// incompleteUntil ends the period in which observations may lack the sessions of an edge.
 	incompleteUntil clock.Millis
+	// lostProgressCount is the progress of a lost edge that had outweighed the other edges' failures. It counts until lostProgressUntil.
+	lostProgressCount float32
+	lostProgressUntil clock.Millis
 	// reportedAt is the time of the newest report, which stands until advertisedUntil.
 	reportedAt, advertisedUntil clock.Millis
 
@@ -153,8 +156,18 @@ func (m *Market) GetSignal(now clock.Millis) *message.PopSignal {
 
 // expire drops old inputs, and returns the time of the oldest report or observation that remains, or 0.
 func (m *Market) expire(now clock.Millis) (oldestMs int64) {
-	if slices.ContainsFunc(m.observations, func(o edgeObservation) bool { return o.PopObservation != nil && now-o.receivedAt > observationTimeout }) {
+	var hasLostEdge bool
+	var lostProgressCount, failingCount float32
+	for _, o := range m.observations {
+		if o.PopObservation != nil && now-o.receivedAt > observationTimeout {
+			hasLostEdge, lostProgressCount = true, lostProgressCount+o.ProgressCount
+		} else {
+			failingCount += o.GetFailingCount()
+		}
+	}
+	if hasLostEdge {
 		m.incompleteUntil = now + adoptionTimeout
+		m.lostProgressCount, m.lostProgressUntil = min(lostProgressCount, failingCount), m.incompleteUntil
 	}
 	m.observations = slices.DeleteFunc(m.observations, func(o edgeObservation) bool {
 		return o.PopObservation == nil || now-o.receivedAt > observationTimeout || o.OldestMs != 0 && now-clock.Millis(o.OldestMs) > maxBidAge
