@@ -7,10 +7,13 @@
 **Cause.** `planPopGroups` takes the capacity from the plan's figures, and a shard has no plan without measurements. A log line without CMCD is none, and the meters' bytes are not read as load.
 
 **Fix.** The ledger already estimates each PoP's members for the money, from their joins and the meters. Its replies now give that weight to the shards, which cut the groups to an equal share of 95% of the stated capacity, and raise them to 85%.
-That holds with or without a plan, so an outage of the telemetry causes no cut. The edges' own counts would have covered only prompt logs.
+The edges' own counts would have covered only prompt logs.
 With one threshold and the usual margin of 4%, a group changed its rung every few seconds, because the weight varies by 7% with the rungs of another shard.
 
-**Cost.** Members that have left count until a meter shows it. Cells are stalls in ppm / kbit/s / QoE of one seed of `match.yaml`, with 1,000 viewers on shared playlists.
+At first the limit also applied beside a plan. A model-run test then found groups at 2,583 kbit/s on PoPs at 25% load, because 80 listeners of a radio channel weighed as much as viewers, and at 2,083 on 10%, because departed viewers still counted.
+It now applies only without a plan, and the leader remembers the load that its last plan permitted, so that a loss of the telemetry cuts only for joiners. A new leader does not know that load.
+
+**Cost.** Without a plan, both overestimates remain. With one, passive players behind late logs count only by the delays that the measured ones see. The table is from before that change. Cells are stalls in ppm / kbit/s / QoE of one seed of `match.yaml`, with 1,000 viewers on shared playlists.
 
 | Cut to, raised to | Mixed players | Only passive ones | Those, with three times the cap |
 |---|---|---|---|
@@ -21,4 +24,4 @@ With one threshold and the usual margin of 4%, a group changed its rung every fe
 
 A small audience's groups are uneven, so a cut to 100% would leave some PoPs above their capacity.
 
-**Test.** `TestDeclaredCapacityCutsGroups`.
+**Tests.** `TestDeclaredCapacityCutsGroups`, `TestOverstatedMembersCutNoGroupsThatHaveHadAPlan`.

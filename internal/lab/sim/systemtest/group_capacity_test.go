@@ -4,11 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/sim/cluster"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/scenario"
 	"kiwara.example/steer/internal/protocol/group"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/runtime/clock"
 )
 
 // findLowestGroupCeiling runs an audience with shares on PoPs whose capacity is capacityRatio times the usual.
@@ -40,5 +44,35 @@ func TestDeclaredCapacityCutsGroups(t *testing.T) {
 	}
 	if kbps := findLowestGroupCeiling(t, scenario.PlayerShares{Passive: 1}, 5); kbps != 7800 {
 		t.Errorf("with ample capacity, the lowest ceiling is %d kbit/s, expected 7800", kbps)
+	}
+}
+
+// The weights stand for members of a channel with a short ladder, or for departed ones behind a late meter.
+func TestOverstatedMembersCutNoGroupsThatHaveHadAPlan(t *testing.T) {
+	t.Parallel()
+	world := newGroupScenario(scenario.PlayerShares{Standard: 1}, 30)
+	world.Duration, world.Budget.Window = 2*time.Minute, time.Hour
+	s := startSystem(t, world, engine.Options{})
+	lowestKbps := uint32(7800)
+	s.Cluster.AddInterceptor(func(m *cluster.Message) {
+		if reply, isReply := m.Payload.(*message.SliceReply); isReply && m.SentAt > 40*second {
+			reply = proto.CloneOf(reply)
+			for pop := range reply.MemberWeights {
+				reply.MemberWeights[pop] *= 100
+			}
+			m.Payload = reply
+		}
+		batch, _ := m.Payload.(*message.Batch)
+		for _, decision := range batch.GetGroups().GetDecisions() {
+			if m.SentAt > 40*second {
+				lowestKbps = min(lowestKbps, group.GetCeiling(decision, 0))
+			}
+		}
+	})
+	s.scheduleFault(70*second, 0, (*cluster.Process).Kill, config.RoleAggregator)
+	for _, at := range []clock.Millis{70 * second, 110 * second} {
+		if s.RunUntil(at); lowestKbps < 7800 {
+			t.Fatalf("at %d ms, the lowest ceiling is %d kbit/s, expected 7800", at, lowestKbps)
+		}
 	}
 }
