@@ -129,7 +129,7 @@ components:
           format: double
           type: number
         is_cap_pending:
-          description: The cap was lowered, or a cost has risen, so that committed_dollars exceeds the cap.
+          description: The cap was lowered, or a cost has risen, so that committed_dollars or lowest_cap_dollars exceeds the cap.
           type: boolean
         leader:
           description: Empty if no leader reports to this ledger.

@@ -99,7 +99,7 @@ func printEffects(output io.Writer, result *ChangeResult) {
 	}
 	if pending := result.PendingCap; pending != nil {
 		fmt.Fprintf(output, "The cap is PENDING until the window ends at %s, or until enough credit has expired unused: %s is spent, and the credit "+
-			"that the edges hold and the lowest rung for every viewer bring that to %s, the lowest possible cap now.\n"+
+			"that the edges hold and the lowest rung for every viewer (its manifest, if it can play without a gate) bring that to %s, the lowest possible cap now.\n"+
 			"Meanwhile joiners wait, and all viewers step down, if necessary to the lowest rung. "+
 			"To avoid that, set a higher cap, and use --next-window for this one.\n",
 			formatTime(pending.WindowEnd), status.FormatDollars(pending.SpentDollars), status.FormatDollars(pending.LowestCapDollars))

@@ -159,7 +159,7 @@ func (e *Edge) assumeKbps(s *session) float64 {
 	}
 	t := e.env.Settings.Topology
 	channel := &t.Channels[s.channel]
-	maxKbps := min(float64(t.Deployment.DeviceClasses[s.cohort.Device()].MaxKbps), e.limiter.ComputeViewerKbps(s.playback.path))
+	maxKbps := min(float64(t.Deployment.DeviceClasses[s.cohort.Device()].MaxKbps), e.limiter.ComputeViewerKbps(s.cohort.Region(), s.playback.path))
 	return float64(channel.Renditions[channel.Ladder.FindRung(uint32(maxKbps))].BilledKbps)
 }
 

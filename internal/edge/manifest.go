@@ -31,7 +31,7 @@ func (e *Edge) selectManifest(now clock.Millis, request *dispatch.Request, pop t
 		return
 	}
 	feeKbps := e.env.Settings.Topology.Channels[report.Channel].ComputeFeeKbps(&e.env.Settings.Topology.Pops[pop])
-	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps(pop)-float64(feeKbps))
+	kbps := e.dispatcher.SelectManifestKbps(request, pop, e.limiter.ComputeViewerKbps(report.Cohort.Region(), pop)-float64(feeKbps))
 	kbps = min(kbps, uint32(cmp.Or(report.MaxKbps, math.MaxUint16)))
 	if e.env.Settings.IsSteered(report.Session) {
 		ladder := e.getLadder(report)

@@ -89,7 +89,8 @@ func (m *meter) countSilences(now clock.Millis, reported *message.Audience, arri
 			joiners.IsJoiner = true
 			m.floors.add(joiners)
 			unplaced.Rate -= arrived.FloorRate
-			addFloors(id, arrived.DepartedRate, false)
+			addFloors(id, arrived.DepartedRate-arrived.IdleRate, false)
+			m.floors.add(newEntry(getPopNumber(id), arrived.IdleRate, max(lengths.gated, clock.Millis(arrived.IdleUntilMs)-now)))
 			m.floors.pops[id].activeRate -= arrived.DepartedRate
 		}
 	}

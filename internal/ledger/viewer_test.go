@@ -249,7 +249,7 @@ func (w *world) exchange(v *viewer) {
 	}
 	if v.path == topology.NoPop && proposal.RequestsUngatedFallback {
 		// As the dispatcher does, the edge rounds the mean manifest to a rung by the session's dither.
-		manifestRung := dispatch.SelectRung(ladder, uint32(min(topKbps, e.limiter.ComputeViewerKbps(target))), v.getDither())
+		manifestRung := dispatch.SelectRung(ladder, uint32(min(topKbps, e.limiter.ComputeViewerKbps(report.Cohort.Region(), target))), v.getDither())
 		report.MaxKbps = uint16(e.limiter.LimitManifestKbps(now, &report, target, ladder[manifestRung]))
 	}
 	directive.MaxKbps = report.MaxKbps

@@ -130,7 +130,7 @@ type Budget struct {
 	CapDollars       float64   `json:"cap_dollars"`
 	TargetDollars    float64   `json:"target_dollars"`
 	NextCapDollars   float64   `json:"next_cap_dollars" doc:"The cap of the next window."`
-	IsCapPending     bool      `json:"is_cap_pending" doc:"The cap was lowered, or a cost has risen, so that committed_dollars exceeds the cap."`
+	IsCapPending     bool      `json:"is_cap_pending" doc:"The cap was lowered, or a cost has risen, so that committed_dollars or lowest_cap_dollars exceeds the cap."`
 	SpentDollars     float64   `json:"spent_dollars" required:"false" doc:"Metered, plus a bound for what the meters have not reported yet."`
 	EstimatedDollars float64   `json:"estimated_dollars" required:"false" doc:"The part of spent_dollars that no meter confirms."`
 	CommittedDollars float64   `json:"committed_dollars" required:"false" doc:"The spend so far, plus the shards' slices and the audience's floors and manifests until the window's end."`

@@ -68,15 +68,20 @@ func TestPassivePlayerKeepsItsFirstPathways(t *testing.T) {
 	}
 }
 
-func TestSeatsBelowAManifestAdmitAJoinerOnlyBehindAGate(t *testing.T) {
+func TestSeatsBelowAManifestAdmitOnlyAJoinerThatCannotLeaveTheGates(t *testing.T) {
 	for _, kind := range []player.Kind{player.Passive, player.Standard} {
-		for pop, expectedKbps := range map[topology.PopID]uint32{roletest.AlphaPop: 1100, roletest.BravoPop: 0} {
-			f := newFixture(addGateToAlpha)
-			f.sell(newCredit(100_000), manifestKbps-1)
-			s := f.newJoiner(kind)
-			f.proposeForOneMinute(s, spendlimit.Proposal{Pop: pop, Rung: 2, RequestsUngatedFallback: true, IsUrgent: true})
-			if grant := s.report.Held; grant.Kbps != expectedKbps {
-				t.Errorf("the grant of kind %d on PoP %d is %+v, expected %d kbit/s", kind, pop, grant, expectedKbps)
+		for _, pop := range []topology.PopID{roletest.AlphaPop, roletest.BravoPop} {
+			for _, hasUngatedFallback := range []bool{false, true} {
+				f := newFixture(addGateToAlpha)
+				f.sell(newCredit(100_000), manifestKbps-1)
+				s, expectedKbps := f.newJoiner(kind), uint32(0)
+				if !hasUngatedFallback && pop == roletest.AlphaPop {
+					s.report.Flags, expectedKbps = player.HasGatedPlaylist, 1100
+				}
+				f.proposeForOneMinute(s, spendlimit.Proposal{Pop: pop, Rung: 2, RequestsUngatedFallback: hasUngatedFallback, IsUrgent: true})
+				if grant := s.report.Held; grant.Kbps != expectedKbps {
+					t.Errorf("kind %d, PoP %d, hasUngatedFallback %t: the grant is %+v, expected %d kbit/s", kind, pop, hasUngatedFallback, grant, expectedKbps)
+				}
 			}
 		}
 	}
@@ -98,15 +103,15 @@ func TestJoinerIsNotChargedThePriceOfAnotherRegion(t *testing.T) {
 }
 
 // checkMoveToACostlierFallback returns an error unless a player without a gate is sent to a costlier standard PoP exactly if seats pay for that.
-func checkMoveToACostlierFallback(edits ...func(*config.Deployment)) error {
+func checkMoveToACostlierFallback() error {
 	const costlyPop = roletest.PremiumPop + 1
-	f := newFixture(edits...)
+	f := newFixture()
 	f.sell(spending.NoSpend, 2*manifestKbps)
 	s := f.newJoiner(player.Standard)
 	f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.AlphaPop})
-	f.reconfigure(append(edits, func(d *config.Deployment) {
+	f.reconfigure(func(d *config.Deployment) {
 		d.Pops = append(d.Pops, config.Pop{Name: "bravo-2", Provider: "bravo", Region: "north", PricePerGB: 0.008})
-	})...)
+	})
 	for _, seatKbps := range []int64{0, 100 * manifestKbps} {
 		f.sell(spending.NoSpend, seatKbps)
 		f.proposeForOneMinute(s, spendlimit.Proposal{Pop: costlyPop})
@@ -118,8 +123,19 @@ func checkMoveToACostlierFallback(edits ...func(*config.Deployment)) error {
 }
 
 func TestCostlierFallbackIsOfferedOnlyOnceItIsPaid(t *testing.T) {
-	require.NoError(t, checkMoveToACostlierFallback(reserveWorstCase))
 	require.NoError(t, checkMoveToACostlierFallback())
+}
+
+func TestWorstCaseReservesAManifestOnTheCostliestFallback(t *testing.T) {
+	measureFloorRate := func(pop topology.PopID, edits ...func(*config.Deployment)) int64 {
+		f := newSuppliedFixture(roletest.NewShard(), append(edits, reserveWorstCase, func(d *config.Deployment) { d.Providers[1].PricePerGB *= 4 })...)
+		f.proposeForOneMinute(f.newJoiner(player.Standard), spendlimit.Proposal{Pop: pop})
+		return f.request.Audience.FloorRate
+	}
+	expected := measureFloorRate(roletest.BravoPop)
+	if ungated, gated := measureFloorRate(roletest.AlphaPop), measureFloorRate(roletest.AlphaPop, addGateToAlpha); expected == 0 || ungated != expected || gated != expected {
+		t.Errorf("the floor is %d without a gate and %d behind one, expected %d", ungated, gated, expected)
+	}
 }
 
 func TestBurstBeyondTheForecastGetsTheShareOfTheExpectedAudience(t *testing.T) {
@@ -128,11 +144,11 @@ func TestBurstBeyondTheForecastGetsTheShareOfTheExpectedAudience(t *testing.T) {
 	shard.Terms.ViewerRate, shard.Terms.UnforecastShare, shard.SeatLimit = int64(viewerRate), 0.9, 25*viewerRate
 	f := newSuppliedFixture(shard)
 	f.advance(20 * clock.Second)
-	firstKbps := f.ComputeViewerKbps(roletest.AlphaPop)
+	firstKbps := f.ComputeViewerKbps(0, roletest.AlphaPop)
 	for range 20 {
 		f.exchange(f.newJoiner(player.Standard), roletest.AlphaPop, 0)
 	}
-	if kbps := f.ComputeViewerKbps(roletest.AlphaPop); firstKbps < 2*manifestKbps || math.Round(kbps) != manifestKbps {
+	if kbps := f.ComputeViewerKbps(0, roletest.AlphaPop); firstKbps < 2*manifestKbps || math.Round(kbps) != manifestKbps {
 		t.Errorf("the first joiner gets %.0f kbit/s and the 21st %.0f, expected at least %d and then %d", firstKbps, kbps, 2*manifestKbps, manifestKbps)
 	}
 }

@@ -104,8 +104,12 @@ type Audience struct {
 	Pops []*PopUse `protobuf:"bytes,15,rep,name=pops,proto3" json:"pops,omitempty"`
 	// passive_floor_rate is the part of gated_floor_rate whose players do not poll.
 	PassiveFloorRate int64 `protobuf:"varint,30,opt,name=passive_floor_rate,json=passiveFloorRate,proto3" json:"passive_floor_rate,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// failover_count sessions behind gates have manifests with a standard PoP that has none. There they would spend failover_rate more
+	// than their floors.
+	FailoverCount int64 `protobuf:"varint,31,opt,name=failover_count,json=failoverCount,proto3" json:"failover_count,omitempty"`
+	FailoverRate  int64 `protobuf:"varint,32,opt,name=failover_rate,json=failoverRate,proto3" json:"failover_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Audience) Reset() {
@@ -246,6 +250,20 @@ func (x *Audience) GetPops() []*PopUse {
 func (x *Audience) GetPassiveFloorRate() int64 {
 	if x != nil {
 		return x.PassiveFloorRate
+	}
+	return 0
+}
+
+func (x *Audience) GetFailoverCount() int64 {
+	if x != nil {
+		return x.FailoverCount
+	}
+	return 0
+}
+
+func (x *Audience) GetFailoverRate() int64 {
+	if x != nil {
+		return x.FailoverRate
 	}
 	return 0
 }
@@ -498,6 +516,9 @@ type PopArrivals struct {
 	UnseenRate int64 `protobuf:"varint,3,opt,name=unseen_rate,json=unseenRate,proto3" json:"unseen_rate,omitempty"`
 	// departed_rate is the floors of the active sessions that have stopped reporting to an edge that runs.
 	DepartedRate int64 `protobuf:"varint,4,opt,name=departed_rate,json=departedRate,proto3" json:"departed_rate,omitempty"`
+	// idle_rate is the part of departed_rate whose last grants have a longer idle time than the present terms, up to idle_until_ms.
+	IdleRate    int64 `protobuf:"varint,30,opt,name=idle_rate,json=idleRate,proto3" json:"idle_rate,omitempty"`
+	IdleUntilMs int64 `protobuf:"varint,31,opt,name=idle_until_ms,json=idleUntilMs,proto3" json:"idle_until_ms,omitempty"`
 	// member_count replaces unseen_rate for the members of ceiling groups, whose cost changes after their join.
 	MemberCount   int64 `protobuf:"varint,400,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -558,6 +579,20 @@ func (x *PopArrivals) GetUnseenRate() int64 {
 func (x *PopArrivals) GetDepartedRate() int64 {
 	if x != nil {
 		return x.DepartedRate
+	}
+	return 0
+}
+
+func (x *PopArrivals) GetIdleRate() int64 {
+	if x != nil {
+		return x.IdleRate
+	}
+	return 0
+}
+
+func (x *PopArrivals) GetIdleUntilMs() int64 {
+	if x != nil {
+		return x.IdleUntilMs
 	}
 	return 0
 }
@@ -1839,7 +1874,7 @@ const file_budget_proto_rawDesc = "" +
 	"\fbudget.proto\x12\x05steer\"D\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05rates\x18\x01 \x03(\x03R\x05rates\x12\"\n" +
-	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\xd3\x04\n" +
+	"\rend_deltas_ms\x18\x02 \x03(\x03R\vendDeltasMs\"\x9f\x05\n" +
 	"\bAudience\x12!\n" +
 	"\fviewer_count\x18\x01 \x01(\x03R\vviewerCount\x12\x1d\n" +
 	"\n" +
@@ -1860,7 +1895,9 @@ const file_budget_proto_rawDesc = "" +
 	"\n" +
 	"edge_count\x18\x0e \x01(\x03R\tedgeCount\x12!\n" +
 	"\x04pops\x18\x0f \x03(\v2\r.steer.PopUseR\x04pops\x12,\n" +
-	"\x12passive_floor_rate\x18\x1e \x01(\x03R\x10passiveFloorRate\"\xe8\x02\n" +
+	"\x12passive_floor_rate\x18\x1e \x01(\x03R\x10passiveFloorRate\x12%\n" +
+	"\x0efailover_count\x18\x1f \x01(\x03R\rfailoverCount\x12#\n" +
+	"\rfailover_rate\x18  \x01(\x03R\ffailoverRate\"\xe8\x02\n" +
 	"\x06PopUse\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1b\n" +
 	"\tused_kbps\x18\x02 \x01(\x03R\busedKbps\x12\x1a\n" +
@@ -1884,14 +1921,16 @@ const file_budget_proto_rawDesc = "" +
 	"\rmanifest_rate\x18\x05 \x01(\x03R\fmanifestRate\x12&\n" +
 	"\x04pops\x18\x06 \x03(\v2\x12.steer.PopArrivalsR\x04pops\x12,\n" +
 	"\x12replaced_seat_rate\x18\b \x01(\x03R\x10replacedSeatRate\x12(\n" +
-	"\x10unused_seat_rate\x18\t \x01(\x03R\x0eunusedSeatRateJ\x04\b\a\x10\b\"\xa8\x01\n" +
+	"\x10unused_seat_rate\x18\t \x01(\x03R\x0eunusedSeatRateJ\x04\b\a\x10\b\"\xe9\x01\n" +
 	"\vPopArrivals\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +
 	"\n" +
 	"floor_rate\x18\x02 \x01(\x03R\tfloorRate\x12\x1f\n" +
 	"\vunseen_rate\x18\x03 \x01(\x03R\n" +
 	"unseenRate\x12#\n" +
-	"\rdeparted_rate\x18\x04 \x01(\x03R\fdepartedRate\x12\"\n" +
+	"\rdeparted_rate\x18\x04 \x01(\x03R\fdepartedRate\x12\x1b\n" +
+	"\tidle_rate\x18\x1e \x01(\x03R\bidleRate\x12\"\n" +
+	"\ridle_until_ms\x18\x1f \x01(\x03R\vidleUntilMs\x12\"\n" +
 	"\fmember_count\x18\x90\x03 \x01(\x03R\vmemberCount\"\xaf\x03\n" +
 	"\vBudgetTerms\x12\x1e\n" +
 	"\vround_at_ms\x18\x01 \x01(\x03R\troundAtMs\x12$\n" +

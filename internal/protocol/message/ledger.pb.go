@@ -1201,7 +1201,9 @@ type AudienceEstimate struct {
 	// missing_peak is that of the difference between floor_peak and Audience.floor_rate.
 	MissingPeak *RecentPeak `protobuf:"bytes,23,opt,name=missing_peak,json=missingPeak,proto3" json:"missing_peak,omitempty"`
 	// shown_rate is the silent floors whose bytes the meters showed in the last round.
-	ShownRate     float64 `protobuf:"fixed64,24,opt,name=shown_rate,json=shownRate,proto3" json:"shown_rate,omitempty"`
+	ShownRate float64 `protobuf:"fixed64,24,opt,name=shown_rate,json=shownRate,proto3" json:"shown_rate,omitempty"`
+	// failover_share is the last ratio of Audience.failover_rate to Audience.floor_rate.
+	FailoverShare float64 `protobuf:"fixed64,30,opt,name=failover_share,json=failoverShare,proto3" json:"failover_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1400,6 +1402,13 @@ func (x *AudienceEstimate) GetMissingPeak() *RecentPeak {
 func (x *AudienceEstimate) GetShownRate() float64 {
 	if x != nil {
 		return x.ShownRate
+	}
+	return 0
+}
+
+func (x *AudienceEstimate) GetFailoverShare() float64 {
+	if x != nil {
+		return x.FailoverShare
 	}
 	return 0
 }
@@ -2540,7 +2549,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12-\n" +
 	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\x12\x1b\n" +
-	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRate\"\xcc\b\n" +
+	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRate\"\xf3\b\n" +
 	"\x10AudienceEstimate\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12!\n" +
@@ -2574,7 +2583,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\fchecked_rate\x18\x16 \x01(\x01R\vcheckedRate\x124\n" +
 	"\fmissing_peak\x18\x17 \x01(\v2\x11.steer.RecentPeakR\vmissingPeak\x12\x1d\n" +
 	"\n" +
-	"shown_rate\x18\x18 \x01(\x01R\tshownRate\"\xcd\x01\n" +
+	"shown_rate\x18\x18 \x01(\x01R\tshownRate\x12%\n" +
+	"\x0efailover_share\x18\x1e \x01(\x01R\rfailoverShare\"\xcd\x01\n" +
 	"\x05Pause\x12\x1f\n" +
 	"\vpaused_rate\x18\x01 \x01(\x01R\n" +
 	"pausedRate\x12\x19\n" +

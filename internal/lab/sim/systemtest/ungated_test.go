@@ -56,11 +56,12 @@ func runCheckingPathways(t *testing.T, s *scenario.Scenario) *report.Report {
 func TestOneUngatedProviderCostsStockPlayersLittleBitrate(t *testing.T) {
 	t.Parallel()
 	result := runCheckingPathways(t, newUngatedScenario(scenario.IntegrationManaged, scenario.IntegrationManaged, scenario.IntegrationBasic))
-	moduleKbps := result.Players["module"].MeanBitrateKbps
-	for _, kind := range []string{"standard", "passive"} {
-		if kbps := result.Players[kind].MeanBitrateKbps; kbps < 0.7*moduleKbps {
-			t.Errorf("%s players have %.0f kbit/s, expected at least 0.7 of the modules' %.0f", kind, kbps, moduleKbps)
-		}
+	if kbps, moduleKbps := result.Players["passive"].MeanBitrateKbps, result.Players["module"].MeanBitrateKbps; kbps < 0.7*moduleKbps {
+		t.Errorf("passive players have %.0f kbit/s, expected at least 0.7 of the modules' %.0f", kbps, moduleKbps)
+	}
+	// A standard player can take the ungated provider unasked, so its manifest must fit its share of the cap, which is 4,500 kbit/s.
+	if kbps := result.Players["standard"].MeanBitrateKbps; kbps < 3000 {
+		t.Errorf("standard players have %.0f kbit/s, expected at least 3000", kbps)
 	}
 }
 
