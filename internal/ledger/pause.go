@@ -18,6 +18,8 @@ const (
 	// suddenLength is the time within which a loss or a return must add up to pauseThresholdShare of the playing rate.
 	suddenLength        = 2 * clock.Minute
 	pauseThresholdShare = 0.1
+	// gapLength is how long a further sudden loss is reserved beside the largest. It outlasts a restart of the edges.
+	gapLength = 30 * clock.Second
 	// A loss is usual up to usualLossFactor times the mean loss and the mean arrivals, because the former lags behind a rise of the turnover.
 	usualLossFactor = 2
 	// Until the turnover is measured, sessions last defaultSessionLength, as if priorTurnoverLength had shown that.
@@ -37,6 +39,13 @@ type pauseTracker struct {
 	// droppedRate is the sudden losses that PausedRate lacks and no joiner has replaced, and returnedRate its recent returns. A gap in
 	// the reports, or a session that counts twice, is a loss and a return that must cancel each other.
 	droppedRate, returnedRate float64
+	// droppedAt is the last time at which a fall of PlayingRate raised droppedRate.
+	droppedAt clock.Millis
+}
+
+// newPauseTracker continues from committed, so that a fall since its round counts.
+func newPauseTracker(committed *message.Pause) pauseTracker {
+	return pauseTracker{Pause: committed, highestRate: committed.PlayingRate, lowestRate: committed.PlayingRate}
 }
 
 // update follows elapsed, in which arrivedRate has joined. playingRate may still lack up to recentRate of the arrivals.
@@ -52,7 +61,7 @@ func (p *pauseTracker) update(now, elapsed clock.Millis, playingRate, arrivedRat
 	p.droppedRate = max(0, decay*p.droppedRate-arrivedRate)
 	// An audience that appears without arrivals, as after a restore, must not cancel the later losses.
 	p.LostRate = max(decay*p.LostRate+lossRate, -pauseThresholdShare*playingRate)
-	p.highestRate, p.PlayingRate, p.RateSeconds = max(p.highestRate, p.PlayingRate), playingRate, decay*p.RateSeconds+exposure
+	p.PlayingRate, p.RateSeconds = playingRate, decay*p.RateSeconds+exposure
 
 	// Where sessions are shorter than maxIdleLength, the shorter manifests of their successors soon repay a return.
 	leftRate := p.PausedRate * (1 - math.Exp(-max(0, p.measureTurnover()-1/maxIdleLength.Seconds())*elapsed.Seconds()))
@@ -72,6 +81,9 @@ func (p *pauseTracker) update(now, elapsed clock.Millis, playingRate, arrivedRat
 		if addedRate > p.returnedRate {
 			p.UntilMs = int64(now + maxIdleLength)
 		}
+		if addedRate < p.pendingRate && playingRate <= p.lowestRate {
+			p.droppedAt = now
+		}
 		p.PausedRate, p.droppedRate = p.PausedRate+addedRate, p.droppedRate+p.pendingRate-addedRate
 		p.returnedRate, p.pendingRate = max(0, p.returnedRate-addedRate), 0
 	case -p.pendingRate > thresholdRate:
@@ -85,45 +97,55 @@ func (p *pauseTracker) update(now, elapsed clock.Millis, playingRate, arrivedRat
 // other players would otherwise count as a return.
 func (p *pauseTracker) measureTurnover() float64 {
 	priorRateSeconds := max(1, p.PlayingRate) * priorTurnoverLength.Seconds()
-	usualRate := max(0, p.LostRate-p.PausedRate-max(0, p.pendingRate))
+	usualRate := max(0, p.LostRate-p.PausedRate-p.droppedRate-max(0, p.pendingRate))
 	return (usualRate + priorRateSeconds/defaultSessionLength.Seconds()) / (p.RateSeconds + priorRateSeconds)
+}
+
+// measurePausedLoss returns what measureTurnover excludes.
+func (p *pauseTracker) measurePausedLoss() float64 {
+	return numeric.DivideOrZero(p.PausedRate+p.droppedRate, p.RateSeconds)
+}
+
+// sumReserve returns the most that is expected to return, up to maxRate.
+func (p *pauseTracker) sumReserve(now clock.Millis, maxRate float64) float64 {
+	rate := p.PausedRate + p.pendingRate
+	if now < p.droppedAt+gapLength {
+		rate += p.droppedRate
+	}
+	return max(0, min(rate, maxRate))
 }
 
 // scale converts all rates to other costs.
 func (p *pauseTracker) scale(factor float64) {
-	if p.FollowsGroups {
-		return
-	}
 	for _, rate := range []*float64{&p.PausedRate, &p.LostRate, &p.RateSeconds, &p.PlayingRate, &p.highestRate, &p.lowestRate, &p.pendingRate, &p.joinedRate, &p.droppedRate, &p.returnedRate} {
 		*rate *= factor
 	}
 }
 
-// reservePause follows countManifests. A cut makes room for the members of groups that return, so the tracker has only the other players.
-// If there are none, it counts the members, which are reserved at the lowest rung.
-func (l *leadership) reservePause(model *spending.CostModel, now, elapsed clock.Millis, counted members) {
-	a, p := &l.audience, &l.audience.pause
-	total := counted.sum()
-	memberRate := min(total.rate, a.measuredRate)
-	playingRate, arrivedRate, admittedRate := float64(a.measuredRate-memberRate), float64(l.arrivals.ManifestRate), a.ManifestRate
-	// The arrivals do not say which of them are members.
-	arrivedRate *= 1 - numeric.DivideOrZero(memberRate, a.measuredRate)
-	unitCost := manifestMargin
-	if model.FollowsGroups {
-		memberRate = 0
-		playingRate, arrivedRate, admittedRate = total.reportedCount+total.unseenWeight, float64(l.arrivals.ManifestCount), a.ManifestCount
-		// At the lowest rung, no cut repays a run of large segments.
-		sceneShare := min(1, numeric.DivideOrZero(sceneLength, model.Topology.Windows.Length))
-		unitCost = counted.computeLowestRate(model) * (manifestMargin + (model.PeakFactor-1)*sceneShare)
+// reservePause follows countManifests. A cut makes room for the members of groups that return, so those are counted, and reserved at the
+// lowest rung.
+func (l *leadership) reservePause(model *spending.CostModel, now, elapsed clock.Millis, counted members, reported *message.Audience) {
+	a, total := &l.audience, counted.sum()
+	memberRate, memberCount := min(total.rate, a.measuredRate), total.reportedCount+total.unseenWeight
+	otherRate := float64(a.measuredRate - memberRate)
+	recentRate := float64(l.sumRecentArrivals())
+	a.memberPause.update(now, elapsed, memberCount, float64(l.arrivals.MemberCount), numeric.DivideOrZero(recentRate*a.ManifestCount, a.ManifestRate))
+	// A player that moves between the two kinds has not paused.
+	otherCount := float64(reported.ManifestCount) - total.reportedCount
+	pausedCount := a.memberPause.sumReserve(now, a.ManifestCount-memberCount-otherCount)
+	var pausedRate float64
+	if !model.FollowsGroups {
+		a.pause.update(now, elapsed, otherRate, float64(l.arrivals.ManifestRate-l.arrivals.MemberRate), recentRate)
+		pausedRate = a.pause.sumReserve(now, a.ManifestRate-otherRate)
 	}
-	if p.FollowsGroups != model.FollowsGroups {
-		a.Pause = &message.Pause{FollowsGroups: model.FollowsGroups}
-		*p = pauseTracker{Pause: a.Pause}
+	a.pausedRate = min(pausedRate, a.pause.PausedRate)
+	a.pausedShare = min(1, numeric.DivideOrZero(a.pausedRate, a.ManifestRate)+numeric.DivideOrZero(min(pausedCount, a.memberPause.PausedRate), a.ManifestCount))
+
+	// At the lowest rung, no cut repays a run of large segments.
+	sceneShare := min(1, numeric.DivideOrZero(sceneLength, model.Topology.Windows.Length))
+	lowestRate := (memberCount + pausedCount) * counted.computeLowestRate(model) * (manifestMargin + (model.PeakFactor-1)*sceneShare)
+	if pausedRate > 0 {
+		otherRate = manifestMargin * (otherRate + pausedRate)
 	}
-	p.update(now, elapsed, playingRate, arrivedRate, admittedRate*numeric.DivideOrZero(float64(l.sumRecentArrivals()), a.ManifestRate))
-	pausedRate := max(0, min(p.PausedRate+p.pendingRate, admittedRate-playingRate))
-	a.pausedShare = numeric.DivideOrZero(min(pausedRate, p.PausedRate), admittedRate)
-	if pausedRate > 0 || model.FollowsGroups {
-		a.manifestRate = max(a.manifestRate, memberRate+money.Rate(unitCost*(playingRate+pausedRate)))
-	}
+	a.manifestRate = max(a.manifestRate, money.Rate(otherRate+max(float64(memberRate), lowestRate)))
 }

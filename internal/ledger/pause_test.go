@@ -100,6 +100,41 @@ func TestPauseOutlastsAGapInTheReports(t *testing.T) {
 	}
 }
 
+// Joiners wait throughout. Each fault precedes the return of 90 paused players by over a minute.
+func TestPauseOfASoldOutAudienceOutlastsFaults(t *testing.T) {
+	for name, runFault := range map[string]func(w *world, pause func()){
+		"the others pause for 20 s": func(w *world, pause func()) {
+			pause()
+			w.runUntil(360)
+			for _, isPaused := range []bool{true, false} {
+				for _, v := range w.viewers[90:] {
+					v.setPaused(w.now, isPaused && v.path != topology.NoPop)
+				}
+				w.runUntil((w.now - origin).Seconds() + 20)
+			}
+		},
+		"it begins without the ledger": func(w *world, pause func()) {
+			w.stopLedger(w.ledgers[0])
+			w.runUntil(305)
+			pause()
+			w.runUntil(320)
+			w.startLedger(w.ledgers[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newDeclaredAudienceWorld(t, manifestKinds["standard"], 500)
+			w.runUntil(300)
+			w.addViewers(100)
+			runFault(w, func() { w.setPausedShare(0.45) })
+			w.runUntil(480)
+			w.setPausedShare(0)
+			w.runUntil(720)
+			requireWithin(t, "spend ratio", w.computeSpendRatio(2), 0.85, 1)
+		})
+	}
+}
+
 // The same messages come from an audience whose sessions have become shorter.
 func TestManifestsThatPauseAsFastAsOthersJoinReturnWithinTheCap(t *testing.T) {
 	t.Parallel()

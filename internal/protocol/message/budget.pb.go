@@ -417,8 +417,11 @@ type ArrivalSums struct {
 	ReplacedSeatRate int64 `protobuf:"varint,8,opt,name=replaced_seat_rate,json=replacedSeatRate,proto3" json:"replaced_seat_rate,omitempty"`
 	// unused_seat_rate is the expired seats that an earlier floor_rate included, and that no joiner has taken.
 	UnusedSeatRate int64 `protobuf:"varint,9,opt,name=unused_seat_rate,json=unusedSeatRate,proto3" json:"unused_seat_rate,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// member_count and member_rate are the parts of manifest_count and manifest_rate that follow ceiling groups.
+	MemberCount   int64 `protobuf:"varint,401,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	MemberRate    int64 `protobuf:"varint,402,opt,name=member_rate,json=memberRate,proto3" json:"member_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArrivalSums) Reset() {
@@ -503,6 +506,20 @@ func (x *ArrivalSums) GetReplacedSeatRate() int64 {
 func (x *ArrivalSums) GetUnusedSeatRate() int64 {
 	if x != nil {
 		return x.UnusedSeatRate
+	}
+	return 0
+}
+
+func (x *ArrivalSums) GetMemberCount() int64 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *ArrivalSums) GetMemberRate() int64 {
+	if x != nil {
+		return x.MemberRate
 	}
 	return 0
 }
@@ -1911,7 +1928,7 @@ const file_budget_proto_rawDesc = "" +
 	"\vmember_rate\x18\x90\x03 \x01(\x03R\n" +
 	"memberRate\x12\"\n" +
 	"\fmember_count\x18\x91\x03 \x01(\x03R\vmemberCount\x12$\n" +
-	"\rmember_weight\x18\x92\x03 \x01(\x01R\fmemberWeight\"\xbd\x02\n" +
+	"\rmember_weight\x18\x92\x03 \x01(\x01R\fmemberWeight\"\x83\x03\n" +
 	"\vArrivalSums\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12!\n" +
 	"\fviewer_count\x18\x02 \x01(\x03R\vviewerCount\x12\x1d\n" +
@@ -1921,7 +1938,10 @@ const file_budget_proto_rawDesc = "" +
 	"\rmanifest_rate\x18\x05 \x01(\x03R\fmanifestRate\x12&\n" +
 	"\x04pops\x18\x06 \x03(\v2\x12.steer.PopArrivalsR\x04pops\x12,\n" +
 	"\x12replaced_seat_rate\x18\b \x01(\x03R\x10replacedSeatRate\x12(\n" +
-	"\x10unused_seat_rate\x18\t \x01(\x03R\x0eunusedSeatRateJ\x04\b\a\x10\b\"\xe9\x01\n" +
+	"\x10unused_seat_rate\x18\t \x01(\x03R\x0eunusedSeatRate\x12\"\n" +
+	"\fmember_count\x18\x91\x03 \x01(\x03R\vmemberCount\x12 \n" +
+	"\vmember_rate\x18\x92\x03 \x01(\x03R\n" +
+	"memberRateJ\x04\b\a\x10\b\"\xe9\x01\n" +
 	"\vPopArrivals\x12\x10\n" +
 	"\x03pop\x18\x01 \x01(\rR\x03pop\x12\x1d\n" +
 	"\n" +

@@ -1195,7 +1195,9 @@ type AudienceEstimate struct {
 	// of its values.
 	MemberPeak    *RecentPeak `protobuf:"bytes,401,opt,name=member_peak,json=memberPeak,proto3" json:"member_peak,omitempty"`
 	MemberWeights *RecentPeak `protobuf:"bytes,402,opt,name=member_weights,json=memberWeights,proto3" json:"member_weights,omitempty"`
-	Pause         *Pause      `protobuf:"bytes,21,opt,name=pause,proto3" json:"pause,omitempty"`
+	// pause has the spend of the players without a group, and member_pause the number of the others.
+	Pause       *Pause `protobuf:"bytes,21,opt,name=pause,proto3" json:"pause,omitempty"`
+	MemberPause *Pause `protobuf:"bytes,403,opt,name=member_pause,json=memberPause,proto3" json:"member_pause,omitempty"`
 	// checked_rate is a decaying sum of the expected departures of passive players whose time the readings cover.
 	CheckedRate float64 `protobuf:"fixed64,22,opt,name=checked_rate,json=checkedRate,proto3" json:"checked_rate,omitempty"`
 	// missing_peak is that of the difference between floor_peak and Audience.floor_rate.
@@ -1385,6 +1387,13 @@ func (x *AudienceEstimate) GetPause() *Pause {
 	return nil
 }
 
+func (x *AudienceEstimate) GetMemberPause() *Pause {
+	if x != nil {
+		return x.MemberPause
+	}
+	return nil
+}
+
 func (x *AudienceEstimate) GetCheckedRate() float64 {
 	if x != nil {
 		return x.CheckedRate
@@ -1422,8 +1431,6 @@ type Pause struct {
 	// lost_rate and rate_seconds are decaying sums of all losses, and of the playing rate over time.
 	LostRate    float64 `protobuf:"fixed64,3,opt,name=lost_rate,json=lostRate,proto3" json:"lost_rate,omitempty"`
 	RateSeconds float64 `protobuf:"fixed64,4,opt,name=rate_seconds,json=rateSeconds,proto3" json:"rate_seconds,omitempty"`
-	// follows_groups means that the rates are numbers of members.
-	FollowsGroups bool `protobuf:"varint,5,opt,name=follows_groups,json=followsGroups,proto3" json:"follows_groups,omitempty"`
 	// playing_rate is that of the last round.
 	PlayingRate   float64 `protobuf:"fixed64,6,opt,name=playing_rate,json=playingRate,proto3" json:"playing_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1486,13 +1493,6 @@ func (x *Pause) GetRateSeconds() float64 {
 		return x.RateSeconds
 	}
 	return 0
-}
-
-func (x *Pause) GetFollowsGroups() bool {
-	if x != nil {
-		return x.FollowsGroups
-	}
-	return false
 }
 
 func (x *Pause) GetPlayingRate() float64 {
@@ -2549,7 +2549,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12-\n" +
 	"\aentries\x18\x02 \x03(\v2\x13.steer.SilentFloorsR\aentries\x12\x1b\n" +
-	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRate\"\xf3\b\n" +
+	"\tpeak_rate\x18\x03 \x01(\x03R\bpeakRate\"\xa5\t\n" +
 	"\x10AudienceEstimate\x12\x1f\n" +
 	"\vactive_rate\x18\x01 \x01(\x03R\n" +
 	"activeRate\x12!\n" +
@@ -2579,20 +2579,20 @@ const file_ledger_proto_rawDesc = "" +
 	"\vmember_peak\x18\x91\x03 \x01(\v2\x11.steer.RecentPeakR\n" +
 	"memberPeak\x129\n" +
 	"\x0emember_weights\x18\x92\x03 \x01(\v2\x11.steer.RecentPeakR\rmemberWeights\x12\"\n" +
-	"\x05pause\x18\x15 \x01(\v2\f.steer.PauseR\x05pause\x12!\n" +
+	"\x05pause\x18\x15 \x01(\v2\f.steer.PauseR\x05pause\x120\n" +
+	"\fmember_pause\x18\x93\x03 \x01(\v2\f.steer.PauseR\vmemberPause\x12!\n" +
 	"\fchecked_rate\x18\x16 \x01(\x01R\vcheckedRate\x124\n" +
 	"\fmissing_peak\x18\x17 \x01(\v2\x11.steer.RecentPeakR\vmissingPeak\x12\x1d\n" +
 	"\n" +
 	"shown_rate\x18\x18 \x01(\x01R\tshownRate\x12%\n" +
-	"\x0efailover_share\x18\x1e \x01(\x01R\rfailoverShare\"\xcd\x01\n" +
+	"\x0efailover_share\x18\x1e \x01(\x01R\rfailoverShare\"\xac\x01\n" +
 	"\x05Pause\x12\x1f\n" +
 	"\vpaused_rate\x18\x01 \x01(\x01R\n" +
 	"pausedRate\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x1b\n" +
 	"\tlost_rate\x18\x03 \x01(\x01R\blostRate\x12!\n" +
-	"\frate_seconds\x18\x04 \x01(\x01R\vrateSeconds\x12%\n" +
-	"\x0efollows_groups\x18\x05 \x01(\bR\rfollowsGroups\x12!\n" +
-	"\fplaying_rate\x18\x06 \x01(\x01R\vplayingRate\"\xe6\x01\n" +
+	"\frate_seconds\x18\x04 \x01(\x01R\vrateSeconds\x12!\n" +
+	"\fplaying_rate\x18\x06 \x01(\x01R\vplayingRateJ\x04\b\x05\x10\x06\"\xe6\x01\n" +
 	"\fSilentFloors\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x03R\x04rate\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12 \n" +
@@ -2767,22 +2767,23 @@ var file_ledger_proto_depIdxs = []int32{
 	14, // 36: steer.AudienceEstimate.member_peak:type_name -> steer.RecentPeak
 	14, // 37: steer.AudienceEstimate.member_weights:type_name -> steer.RecentPeak
 	12, // 38: steer.AudienceEstimate.pause:type_name -> steer.Pause
-	14, // 39: steer.AudienceEstimate.missing_peak:type_name -> steer.RecentPeak
-	17, // 40: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
-	18, // 41: steer.PopSpend.gaps:type_name -> steer.CounterGap
-	27, // 42: steer.Account.slice:type_name -> steer.Slice
-	25, // 43: steer.Account.liability:type_name -> steer.Schedule
-	28, // 44: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
-	8,  // 45: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
-	3,  // 46: steer.LedgerSnapshot.halt:type_name -> steer.Halt
-	19, // 47: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
-	20, // 48: steer.LedgerSnapshot.accounts:type_name -> steer.Account
-	24, // 49: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	12, // 39: steer.AudienceEstimate.member_pause:type_name -> steer.Pause
+	14, // 40: steer.AudienceEstimate.missing_peak:type_name -> steer.RecentPeak
+	17, // 41: steer.WindowSpend.declared_pops:type_name -> steer.PopSpend
+	18, // 42: steer.PopSpend.gaps:type_name -> steer.CounterGap
+	27, // 43: steer.Account.slice:type_name -> steer.Slice
+	25, // 44: steer.Account.liability:type_name -> steer.Schedule
+	28, // 45: steer.LedgerSnapshot.settings:type_name -> steer.SettingsHistory
+	8,  // 46: steer.LedgerSnapshot.meter:type_name -> steer.MeterState
+	3,  // 47: steer.LedgerSnapshot.halt:type_name -> steer.Halt
+	19, // 48: steer.LedgerSnapshot.spend_history:type_name -> steer.SpendPeriod
+	20, // 49: steer.LedgerSnapshot.accounts:type_name -> steer.Account
+	24, // 50: steer.LedgerSnapshot.arrivals:type_name -> steer.ArrivalSums
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/scenario"
@@ -38,4 +39,12 @@ func TestSoldOutGroupsStayWithinTheCapInARunOfLargeSegments(t *testing.T) {
 	s := newSoldOutScenario()
 	s.Conditions.MeterDelay, s.Events = 2*time.Second, nil
 	require.InRange(t, "bill / cap", startSystem(t, s, engine.Options{}).requirePromises().SpendRatio, 0.7, 1)
+}
+
+func TestSoldOutGroupsBesideOtherManifestsStayWithinTheCapAfterAPause(t *testing.T) {
+	t.Parallel()
+	s := newSoldOutScenario()
+	s.Conditions.MeterDelay = 2 * time.Second
+	options := engine.Options{EditDeployment: func(d *config.Deployment) { d.Providers[1].SharedPlaylists = false }}
+	require.InRange(t, "bill / cap", startSystem(t, s, options).requirePromises().SpendRatio, 0.7, 1)
 }
