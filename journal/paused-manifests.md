@@ -9,11 +9,11 @@ Shared playlists held no peak at all, because a cut makes room for the players t
 
 ## The rule
 
-`pause.go` follows one figure: the spend of the manifests, or the number of members if all manifests follow groups.
+`pause.go` follows two figures, each by itself: the number of the members of groups, and the spend of the other manifests.
 
 1. Its loss is the arrivals less its growth. The turnover is the mean loss of the last 20 minutes, without the reserved pause. It comes from the meters too, so an audience without a reporting player has one.
 2. A loss beyond the turnover that reaches a tenth of the playing rate within about 2 minutes is a pause. Up to twice the mean loss is tolerated, as far as joiners have recently come. A rise beyond the arrivals is a return.
-3. The pause is at most the largest fall of the playing rate, and at most what the joiners of all times may still cost. It is reserved beside the joiners for 20 minutes, and shrinks with any turnover that is faster than that.
+3. The pause is at most the largest fall of the playing rate, and at most what the joiners of all times may still cost. It is reserved beside the joiners for 20 minutes, and shrinks with any turnover that is faster than that. A further fall is reserved for 30 s.
 4. The paused players keep their share when a joiner's manifest is chosen, and are no departures. Members are reserved at the lowest rung.
 
 The model world of `internal/ledger` has 100 declared viewers and windows of 4 minutes. The pause starts at 400 s, as many viewers join, and all return at a window's start. Cells are bill / cap for standard players, passive ones, and both.
@@ -49,7 +49,7 @@ The other side has sessions of a fixed length, and joiners that give up after 5 
 | The fall from the peak of the last 4 to 8 minutes | Shorter manifests are such a fall too. The batches played 1,362 kbit/s. |
 | No tolerance beyond the turnover | The same feedback: sessions of 4 minutes fell from 2,620 to 985 kbit/s. The pauses billed up to 0.07 less. |
 | Every rise without arrivals as a return | A shard that was cut off for 15 s in a pause ended its reserve, and the bill was 1.22. A loss and a return that follow each other now cancel: 0.98. |
-| Subtracting each round's cut of the groups, beside other manifests | Replaced before it was measured: noise would have drained the pause. The members are now left out. |
+| Subtracting each round's cut of the groups, beside other manifests | Replaced before it was measured: noise would have drained the pause. The members are now counted apart. |
 
 ## What no rule can fix
 
