@@ -123,26 +123,34 @@ func TestLaterOfTwoPassiveTabsIsStopped(t *testing.T) {
 }
 
 func TestSecondModuleWaitsForASeat(t *testing.T) {
-	first, addSeats := startLastViewer(player.Module)
-	second := *first
-	countWaiting := func(roundCount int) (count int) {
-		for range roundCount {
-			count = 0
-			for _, tab := range []*testViewer{first, &second} {
-				tab.advance(clock.Second)
-				polls := []polling.Poll{tab.buildPoll()}
-				tab.edges[0].HandlePolls(tab.now, polls)
-				if tab.state = polls[0].State; polls[0].MustAwaitSeat() {
-					count++
+	for _, hasSockets := range []bool{false, true} {
+		for extraPollCount := range 2 {
+			first, addSeats := startLastViewer(player.Module)
+			second := *first
+			second.source = polling.FromToken
+			second.advance(clock.Second)
+			second.send(0, second.buildPoll())
+			second.play(0, extraPollCount)
+			if hasSockets {
+				first.route, second.route = 1, 2
+			}
+			listWaiting := func(roundCount int) (isWaiting [2]bool) {
+				for range roundCount {
+					for index, tab := range []*testViewer{first, &second} {
+						tab.advance(clock.Second)
+						polls := []polling.Poll{tab.buildPoll()}
+						tab.edges[0].HandlePolls(tab.now, polls)
+						tab.state, isWaiting[index] = polls[0].State, polls[0].MustAwaitSeat()
+					}
 				}
+				return isWaiting
+			}
+			withoutSeats := listWaiting(10)
+			addSeats()
+			if withSeats := listWaiting(3); withoutSeats != [2]bool{false, true} || withSeats != [2]bool{} {
+				t.Errorf("hasSockets %t: the tabs wait %v without seats and %v with them, expected only the second without", hasSockets, withoutSeats, withSeats)
 			}
 		}
-		return count
-	}
-	withoutSeats := countWaiting(10)
-	addSeats()
-	if withSeats := countWaiting(3); withoutSeats != 1 || withSeats != 0 {
-		t.Errorf("%d tabs wait without seats and %d with them, expected 1 and 0", withoutSeats, withSeats)
 	}
 }
 

@@ -194,7 +194,7 @@ func (h *loopHandler) answerReport(s *socket, p *polling.Poll, shouldClose bool)
 	hasNews := s.expectsReply || p.UsePeer || p.HasNewOverhead || p.IsUndirected != s.isUndirected || !p.IsAdmitted || p.MustAwaitSeat() || sentAge >= keepAliveInterval
 	// A reply without a directive repeats the held state, and would undo a directive that the report has crossed.
 	mayHaveCrossed := s.held.IssuedAt < s.getSent(s.sequence).IssuedAt && sentAge <= 2*player.ReplyTimeout
-	if p.HasDirective || hasNews && !mayHaveCrossed {
+	if p.HasDirective || p.State.Tab != s.held.Tab || hasNews && !mayHaveCrossed {
 		h.sendDirective(s, p)
 	}
 	if shouldClose {

@@ -55,6 +55,7 @@ func TestGateAndModuleAreToldToStopATabWithoutASeat(t *testing.T) {
 
 	first := newFixture(t).startPlaying(popA)
 	second := *first
+	second.reloadURI = SteerPath + "?token=" + first.token
 	first.edge.ceilingKbps = 0
 	var stopCount int
 	for range 10 {

@@ -163,9 +163,13 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	p.IsAdmitted = p.State.Path != topology.NoPop && p.Flags&player.Resuming == 0
 	s := h.openSession(now, &p.State)
 	ladder := h.core.GetTopology().Channels[p.State.Channel].Ladder
+	isNewcomer := s != nil && p.Source != FromGate && s.isFromNewcomer(p)
 	if s != nil && isOwnReply && s.isFromAnotherTab(now, interval, p) {
 		p.limitHeld(ladder, p.State.Ceiling)
-		s = h.moveToFreeTab(now, interval, &p.State)
+		s.tabs.newcomer = newcomer{}
+		if s = h.moveToFreeTab(now, interval, &p.State); s != nil {
+			s.tabs.isLaterTab, isNewcomer = isNewcomer, false
+		}
 	}
 	if s != nil && p.State.IsNewTab() {
 		s = h.compareWithFirstTab(now, interval, p, s)
@@ -191,6 +195,9 @@ func (h *Handler) handlePoll(now clock.Millis, p *Poll) Outcome {
 	}
 	if !p.takeReportSlot(s, interval) {
 		return RateLimited
+	}
+	if isNewcomer {
+		s.tabs.newcomer = newcomer{repliedAt: now, route: p.Route}
 	}
 	s.echoed = p.State
 	s.polledAt = now

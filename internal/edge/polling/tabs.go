@@ -23,15 +23,35 @@ type tabDetector struct {
 	forkedAt clock.Millis
 	// contestedAt is the time at which an earlier gate than that of arrivalPop was found to serve the session too, or 0.
 	contestedAt clock.Millis
+	// newcomer is the last player that started from the playback token beside another.
+	newcomer newcomer
 	// route is that of the last WebSocket report.
 	route uint32
 	// arrivalPop is the last PoP whose gate renewed a state that named another, if hasArrival is set.
 	arrivalPop    topology.PopID
 	hasArrival    bool
 	evidenceCount uint8
+	// isLaterTab means that the tab which took the key was the newcomer of its earlier session.
+	isLaterTab bool
 }
 
-// isFromAnotherTab reports whether p, whose state this edge issued, proves that the session has a second player.
+// newcomer identifies a player by the time of its last reply, which it echoes, and by the route of its WebSocket.
+type newcomer struct {
+	repliedAt clock.Millis
+	route     uint32
+}
+
+// isFromNewcomer reports whether p is from the later of the session's players.
+func (s *Session) isFromNewcomer(p *Poll) bool {
+	last := &s.tabs.newcomer
+	if p.Source == FromToken {
+		return s.polledAt != 0
+	}
+	return last.repliedAt != 0 && (p.State.IssuedAt == last.repliedAt || p.Flags&player.AcceptsPush != 0 && p.Route == last.route)
+}
+
+// isFromAnotherTab reports whether p, whose state this edge issued, proves that the session has a second player. Of two that
+// take turns, it names the newcomer, since the other has the seat.
 func (s *Session) isFromAnotherTab(now, interval clock.Millis, p *Poll) bool {
 	isEvidence := p.State.IssuedAt < s.polledAt && p.State.IssuedAt != s.echoed.IssuedAt
 	if p.Flags&player.AcceptsPush != 0 {
@@ -45,8 +65,12 @@ func (s *Session) isFromAnotherTab(now, interval clock.Millis, p *Poll) bool {
 		s.tabs.evidenceCount = 0
 	}
 	s.tabs.evidenceAt = now
-	s.tabs.evidenceCount = (s.tabs.evidenceCount + 1) % minForkEvidence
-	return s.tabs.evidenceCount == 0
+	s.tabs.evidenceCount = min(s.tabs.evidenceCount+1, minForkEvidence)
+	if s.tabs.evidenceCount < minForkEvidence || now-s.tabs.newcomer.repliedAt <= 3*interval && !s.isFromNewcomer(p) {
+		return false
+	}
+	s.tabs.evidenceCount = 0
+	return true
 }
 
 // moveToFreeTab gives state a key that no player or gate renews, and no grant, since one grant serves one tab. It
@@ -80,7 +104,7 @@ func (h *Handler) compareWithFirstTab(now, interval clock.Millis, p *Poll, s *Se
 	isGate, isElsewhere := p.Source == FromGate, first.issued.Path != p.Pathway
 	isPolled := first.isPolling(now, interval)
 	if isPolled && (!isGate || isElsewhere) || !isPolled && first.isRenewedByGate(now) && (isGate || isElsewhere) {
-		p.isSeatTaken = first.polledAt > s.tabs.forkedAt || isGate && first.renewedAt > s.tabs.forkedAt
+		p.isSeatTaken = first.polledAt > s.tabs.forkedAt && (isGate || s.tabs.isLaterTab) || isGate && first.renewedAt > s.tabs.forkedAt
 		first.lastUsedAt = now
 		return s
 	}
