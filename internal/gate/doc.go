@@ -50,7 +50,7 @@
 //     session after a fatal error. An initialization segment needs no headroom.
 //   - No edge answers: A session that plays on follows its grant down to the lowest rung, and keeps that. On nginx, new
 //     sessions get the lowest rung of their token's channel, if the PoP is a standard one, or costs no more than their
-//     first. If the first edge to answer then finds no seat for one, it waits like an arrival.
+//     first.
 //   - The cohort has no fresh telemetry: The gate raises no ceiling, whichever edge renews the grant.
 //   - Neither pop-agent answers: Sessions play on, and arrivals wait.
 //   - The playback token expires: A session that plays on is renewed. Its edge tells its peers, so it can change its

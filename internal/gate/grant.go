@@ -33,7 +33,7 @@ const (
 	CutWithoutReport
 	// Unsteered marks the grant of a session that steering.mode does not steer.
 	Unsteered
-	// AwaitsSeat makes each download an arrival. An edge sets it with AwaitsPayment if the session's only seat is in use at another PoP.
+	// AwaitsSeat comes with AwaitsPayment if the session's only seat is in use at another PoP. It makes each download an arrival.
 	AwaitsSeat
 )
 

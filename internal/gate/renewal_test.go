@@ -2,11 +2,14 @@ package gate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kiwara.example/steer/internal/lab/require"
 )
 
 // moduleEdge is a platform whose edge gives a module a ceiling of 10 s every 6 s, and returns the newest to a gate.
@@ -231,31 +234,18 @@ func TestRenewalStatesTheHeldStepsAndKeepsThemWithoutANewGrant(t *testing.T) {
 	})
 }
 
-func TestFirstEdgeToAnswerConfirmsOrEndsAnAdmissionWithoutAGrant(t *testing.T) {
-	for _, hasSeat := range []bool{true, false} {
-		runGate(t, true, func(f *fixture) {
-			f.grantErr = errUnreachable
-			f.play(10)
-			if f.grantErr = nil; hasSeat {
-				f.play(10)
-				return
-			}
-			f.idleMs = 0
-			for range 4 {
-				time.Sleep(2 * time.Second)
-				f.get("/live/300/1.m4s")
-			}
-			f.expectEqual("status without a seat", f.get("/live/300/1.m4s").Status, statusGatewayTimeout)
-			f.idleMs = 1_200_000
-			f.play(10)
-		})
-	}
-}
-
-func TestSessionThatHadAGrantPlaysOnWithoutANewFloor(t *testing.T) {
+func TestPausedViewerWithoutASeatIsStoppedOnceAnEdgeAnswers(t *testing.T) {
+	var violation error
 	runGate(t, true, func(f *fixture) {
-		f.play(5)
-		f.idleMs = 0
-		f.play(40)
+		f.grantErr = errUnreachable
+		f.play(10)
+		f.grantErr, f.idleMs = nil, 0
+		for range 30 {
+			time.Sleep(2 * time.Second)
+			if violation = nil; f.get("/live/300/1.m4s").MediaURI != "" {
+				violation = errors.New("the gate serves a session whose grants have no floor")
+			}
+		}
 	})
+	require.ExpectedFailure(t, "gate_readmits_without_seat", `have no floor`, violation)
 }

@@ -178,11 +178,6 @@ func (s *sessionState) acceptGrant(grant Grant, text string, signedAt time.Time)
 	if !s.BucketsStartedAt.IsZero() {
 		s.refillMedia(effectiveAt)
 	}
-	// A session that was admitted without an edge may be a paused one whose seat is sold. Its first grant must have a floor, as at any arrival.
-	isUnconfirmed := s.SignedGrant == "" && !s.ArrivedAt.IsZero() || s.Grant.Flags&AwaitsSeat != 0
-	if isUnconfirmed && grant.Steps[len(grant.Steps)-1].UntilMs == 0 {
-		grant.Flags |= AwaitsSeat
-	}
 	stepIndex := s.findStepIndex(now)
 	// The floor of a session that has failed over, or whose grant has run out, is no ceiling for this PoP.
 	hasCeiling := s.Grant.Steps[0].UntilMs > 0 && stepIndex < len(s.Grant.Steps)-1 && s.Grant.Flags&AwaitsPayment == 0

@@ -26,6 +26,9 @@ The ledger's test world, with 100 standard players whose tabs open after a quart
 On real processes with real gates, 60 standard and passive viewers opened a tab at a second gate, 100 s into a window of 10 minutes whose cap paid for 1.3 floors each. The bill fell from 1.43 to 0.98 of the cap, in one run each.
 A first version stopped the earlier tab of two passive ones in 20 cases of 24, so the edge now notes which gate came last.
 
+An independent model-run test then found two faults for modules. A WebSocket sent no reply to a fork without a grant, so the fork was lost, and the bill stayed at 1.29. And the third superseded state always came from the first tab, which was then stopped, in 70 cases of 70.
+A socket now sends each change of tab. The edge follows the player that last started from the token, forks that one, and stops no other module.
+
 **Cost.** A second tab waits like a joiner: in the window of 2 minutes, 8 of 100 at 2.7 floors, and none in the longer ones. If the first tab of a passive player fails over to the gate that refuses its second, it waits there for up to 45 s.
 
 **Open:** `second_tabs_are_stopped_late`. Until two gates have renewed in turn, a second tab and a failover send the same messages. That takes about 38 s for a player that polls, and up to 30 s more for a passive one.

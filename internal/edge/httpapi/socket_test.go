@@ -51,8 +51,10 @@ func (v *viewer) startPublicServer(descriptorCount int64) string {
 	return listener.Addr().String()
 }
 
-func (v *viewer) openSocket() *socketClient {
-	opened, _, _, err := ws.Dial(v.t.Context(), "ws://"+v.startPublicServer(1024)+SocketPath+"?token="+v.token)
+func (v *viewer) openSocket() *socketClient { return v.dialSocket(v.startPublicServer(1024)) }
+
+func (v *viewer) dialSocket(address string) *socketClient {
+	opened, _, _, err := ws.Dial(v.t.Context(), "ws://"+address+SocketPath+"?token="+v.token)
 	require.NoError(v.t, err)
 	require.NoError(v.t, opened.SetDeadline(time.Now().Add(time.Minute)))
 	return &socketClient{v, opened}

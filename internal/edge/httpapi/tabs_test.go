@@ -72,3 +72,18 @@ func TestGateAndModuleAreToldToStopATabWithoutASeat(t *testing.T) {
 		t.Errorf("%d of 20 replies have X-AWAITS-SEAT, expected the later ones of one tab", stopCount)
 	}
 }
+
+func TestSocketLearnsOfAForkWithoutAGrant(t *testing.T) {
+	v := newFixture(t).join()
+	address := v.startPublicServer(1024)
+	first, second := v.dialSocket(address), v.dialSocket(address)
+	first.exchange(interval, "1 0 0 cdn-a bl=3000")
+	second.exchange(10, "1 0 0 cdn-a bl=3000")
+	first.exchange(10, "2 1 0 cdn-a bl=3000")
+	second.exchange(10, "2 1 0 cdn-a bl=3000")
+	first.exchange(10, "3 2 0 cdn-a bl=3000")
+	v.edge.ceilingKbps = 0
+	directive, report := second.exchange(10, "3 2 0 cdn-a bl=3000")
+	expectEqual(t, "report of the directive", directive.Report, 3)
+	expectEqual(t, "IsNewTab", report.IsNewTab, true)
+}
