@@ -4,7 +4,6 @@ import (
 	"reflect"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"testing"
 
 	"kiwara.example/steer/internal/lab/require"
@@ -17,17 +16,13 @@ func runPlan(t *testing.T, plan *Plan) *Outcome {
 	return outcome
 }
 
-// runCampaign fails the test for each of the seeds from 1 to seedCount that fails, except OpenSeeds.
+// runCampaign fails the test for each of the seeds from 1 to seedCount that fails.
 func runCampaign(t *testing.T, seedCount uint64) *Summary {
 	t.Helper()
 	defer debug.SetGCPercent(debug.SetGCPercent(GCPercent))
 	summary, err := RunCampaign(t.Context(), Campaign{
-		FirstSeed: 1, SeedCount: seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 3 + len(OpenSeeds), Shrinks: true,
-		OnFailure: func(outcome *Outcome) {
-			if !slices.Contains(OpenSeeds, outcome.Plan.Seed) {
-				t.Error(outcome.Describe())
-			}
-		},
+		FirstSeed: 1, SeedCount: seedCount, WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: 3, Shrinks: true,
+		OnFailure: func(outcome *Outcome) { t.Error(outcome.Describe()) },
 	})
 	require.NoError(t, err)
 	return summary

@@ -58,18 +58,10 @@ func TestCreditReturnsAfterTheRestartOfAnEdge(t *testing.T) {
 	require.NoError(t, collectViolations(t, "the edges hold a rate of", addRetiredPopPlans(listIdealPlans(95904))))
 }
 
-// Both edges restart in a window of 30 s, whose meters are a minute late. The credit of their predecessors stays reserved.
+// Both edges restart in a window of 30 s, whose meters are a minute late.
 func TestCreditReturnsAfterRestartsBehindLateMeters(t *testing.T) {
 	t.Parallel()
-	violations := collectViolations(t, "the edges hold a rate of", []*Plan{NewPlan(1597)})
-	require.ExpectedFailure(t, "repeated_kills_strand_credit", `the edges hold a rate of [1-9]`, violations)
-	for line := range strings.Lines(fmt.Sprint(violations)) {
-		_, figures, _ := strings.Cut(line, "the edges hold a rate of ")
-		var heldRate, usableRate float64
-		if _, err := fmt.Sscanf(figures, "%f, and could use %f", &heldRate, &usableRate); err != nil || heldRate < 0.33*usableRate {
-			t.Errorf("%s: expected at least 33%% of the usable rate", line)
-		}
-	}
+	require.NoError(t, collectViolations(t, "the edges hold a rate of", []*Plan{NewPlan(1597)}))
 }
 
 func TestGrantsFitTheCreditAfterAPriceCut(t *testing.T) {

@@ -9,13 +9,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
 	"kiwara.example/steer/internal/lab/require"
-	"kiwara.example/steer/internal/lab/sim/fuzz"
 )
 
 const maxSeedCount = "1000"
@@ -52,8 +49,7 @@ func TestFaultSimulationFindsEachPlantedBug(t *testing.T) {
 			failure := regexp.MustCompile(`^seed (\d+): .*\b` + string(bug.kind) + ` \d`)
 			var seeds []string
 			for lines := bufio.NewScanner(output); len(seeds) < *findingCount && lines.Scan(); {
-				match := failure.FindStringSubmatch(lines.Text())
-				if match != nil && !slices.ContainsFunc(fuzz.OpenSeeds, func(seed uint64) bool { return strconv.FormatUint(seed, 10) == match[1] }) {
+				if match := failure.FindStringSubmatch(lines.Text()); match != nil {
 					seeds = append(seeds, match[1])
 				}
 			}
