@@ -1,6 +1,6 @@
 # In a freeze, a change of a PoP's server lowered a ceiling for good
 
-**Partly open,** with no test of the rest.
+**Partly open,** as `former-edge-answers-a-gate`.
 
 **Found by** a model-run test of the connectors. Polling viewers changed their edge, and about 10 s later their PoP's server. 10 to 18 of 30 fell one rung and stayed there. The script's period hits that moment far more often than real players would.
 
@@ -11,4 +11,4 @@
 **What remains.** 1 to 3 of the 30 still fall, 6 to 8 s after the change. In the one that we traced, the former edge issued a stepped-down grant 13 ms after the present edge's renewal, so the gate took it for the newer one.
 The gate had probably sent its first request, and then a renewal, to that edge, which still had the session.
 
-**Test.** `TestGateTakesNoAnnouncedCeilingThatIsEnding`.
+**Tests.** `TestGateTakesNoAnnouncedCeilingThatIsEnding`, and the expected failure `TestFormerEdgeLeavesAGateToThePresentOne`, which shows only that answer. An edge already declines it for a Worker; we have not tried that for a self-run gate.

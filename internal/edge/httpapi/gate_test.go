@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -226,4 +227,15 @@ func TestFormerEdgeOfAPlayerSendsAGateWithoutPushesToItsPeers(t *testing.T) {
 	expectEqual(t, "report count", len(v.edge.reports), reportCount)
 	v.getGrant("cdn-a", renewal)
 	expectEqual(t, "report count if no peer has the session", len(v.edge.reports), reportCount+1)
+}
+
+func TestFormerEdgeLeavesAGateToThePresentOne(t *testing.T) {
+	v := newFixture(t).startPlaying(popA)
+	v.edge.topology.Pops[popA].Gate = config.GateSelfRun
+	*v.now += maxPolledStateAge + clock.Second
+	var violation error
+	if status := v.requestGrant("cdn-a", "if_known=true").Code; status != http.StatusMisdirectedRequest {
+		violation = fmt.Errorf("an edge that the player has stopped polling answers %d, expected 421", status)
+	}
+	require.ExpectedFailure(t, "former-edge-answers-a-gate", "answers 200", violation)
 }
