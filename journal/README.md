@@ -13,6 +13,7 @@ The [manual](../README.md#documentation) describes the present. [bugs/](bugs/) h
 - [Review of the tests after the work on stalls and generations](test-review-stalls-and-generations.md)
 - [Review of the tests and known issues after the last fixes](test-review-last-fixes.md)
 - [Review of the tests after the fixes of the bill and the stored data](test-review-bill-and-stored-data.md)
+- [Review of the tests after the fixes of lockouts and wrong answers](test-review-lockouts-and-wrong-answers.md)
 - [The tops of manifests](manifest-tops.md)
 - [Unseen load, and surges without a gate](unseen-load.md)
 - [The price of a floor](floor-price.md)
