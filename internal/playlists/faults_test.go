@@ -521,6 +521,32 @@ func TestAllGroupsOfAServerListTheSameURIsAfterAnOutageOfOneRendition(t *testing
 	})
 }
 
+func TestPauseOfTheServerIsNoOutageOfARendition(t *testing.T) {
+	runLiveFixture(t, func(_ *testing.T, f *liveFixture) {
+		f.limitFromNow(0)
+		f.expectCeiling(20 * time.Second)
+		// The low playlist is slow, and its download spans a pause of 5 s, in which no timer fires.
+		handler, _ := f.files.Load(lowPath)
+		f.files.Store(lowPath, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			time.Sleep(600 * time.Millisecond)
+			handler.(http.HandlerFunc)(writer, request)
+		}))
+		source := f.server.packager.buildPlaylistSource(f.topology.Deployment.SharedPlaylists.Origin, lowPath)
+		file := f.server.packager.files.open(source.url)
+		time.Sleep(2 * time.Second)
+		file.read(source, time.Now().Add(time.Second), time.Now().Add(time.Second))
+		time.Sleep(playlistLifetime)
+		file.startRead(source)
+		file.mutex.Lock()
+		file.version.textAt, file.version.awaitedSince = file.version.textAt.Add(-5*time.Second), file.version.awaitedSince.Add(-5*time.Second)
+		file.mutex.Unlock()
+		f.expectCeiling(time.Second)
+		f.restartServer()
+		f.restorePlaylist(lowPath)
+		f.expectCeiling(time.Second)
+	})
+}
+
 // checkHoldBack reloads for 30 s with a latency of 12 s and segments of 1.6 to 2.4 s.
 func (f *liveFixture) checkHoldBack(beforeReload func()) error {
 	streamMap, _ := f.files.Load("/streams.json")

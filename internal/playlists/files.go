@@ -18,6 +18,7 @@ const (
 	// failureTimeout is the time for which a file may fail or hang before another rendition replaces it. A file in use has then been tried
 	// for that long by the time that its version is too old.
 	failureTimeout = 2500 * time.Millisecond
+	failureStep    = failureTimeout / 10
 	// A file is read every refreshInterval for refreshDuration after a request, so that the next request finds a recent version.
 	refreshInterval = time.Second
 	refreshDuration = 15 * time.Second
@@ -47,11 +48,13 @@ type fileVersion struct {
 	textAt, readAt time.Time
 	// awaitedSince is the start of the first download after textAt, or zero.
 	awaitedSince time.Time
+	// awaitedStepCount counts the failureSteps since then. Unlike the clock, it omits a pause of this process.
+	awaitedStepCount int
 }
 
 // isFailing reports whether no download has succeeded for failureTimeout.
 func (v *fileVersion) isFailing() bool {
-	return !v.awaitedSince.IsZero() && time.Since(v.awaitedSince) >= failureTimeout
+	return time.Duration(v.awaitedStepCount)*failureStep >= failureTimeout
 }
 
 func (v *fileVersion) isRecent() bool { return time.Since(v.textAt) <= maxVersionAge }
@@ -87,9 +90,22 @@ func (f *remoteFile) startDownload(source fileSource) {
 	}
 	if f.version.awaitedSince.IsZero() {
 		f.version.awaitedSince = time.Now()
+		f.countAwaitedSteps(f.version.textAt)
 	}
 	f.downloaded = make(chan struct{})
 	go f.runDownload(source, f.version.content)
+}
+
+// countAwaitedSteps advances awaitedStepCount while the version is that of textAt.
+func (f *remoteFile) countAwaitedSteps(textAt time.Time) {
+	time.AfterFunc(failureStep, func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if f.version.textAt.Equal(textAt) && !f.version.isFailing() {
+			f.version.awaitedStepCount++
+			f.countAwaitedSteps(textAt)
+		}
+	})
 }
 
 func (f *remoteFile) runDownload(source fileSource, known *fileContent) {
