@@ -103,15 +103,15 @@ func TestJoinerIsNotChargedThePriceOfAnotherRegion(t *testing.T) {
 }
 
 // checkMoveToACostlierFallback returns an error unless a player without a gate is sent to a costlier standard PoP exactly if seats pay for that.
-func checkMoveToACostlierFallback() error {
+func checkMoveToACostlierFallback(edits ...func(*config.Deployment)) error {
 	const costlyPop = roletest.PremiumPop + 1
-	f := newFixture()
+	f := newFixture(edits...)
 	f.sell(spending.NoSpend, 2*manifestKbps)
 	s := f.newJoiner(player.Standard)
 	f.proposeForOneMinute(s, spendlimit.Proposal{Pop: roletest.AlphaPop})
-	f.reconfigure(func(d *config.Deployment) {
+	f.reconfigure(append(edits, func(d *config.Deployment) {
 		d.Pops = append(d.Pops, config.Pop{Name: "bravo-2", Provider: "bravo", Region: "north", PricePerGB: 0.008})
-	})
+	})...)
 	for _, seatKbps := range []int64{0, 100 * manifestKbps} {
 		f.sell(spending.NoSpend, seatKbps)
 		f.proposeForOneMinute(s, spendlimit.Proposal{Pop: costlyPop})
@@ -123,6 +123,7 @@ func checkMoveToACostlierFallback() error {
 }
 
 func TestCostlierFallbackIsOfferedOnlyOnceItIsPaid(t *testing.T) {
+	require.NoError(t, checkMoveToACostlierFallback(reserveWorstCase))
 	require.NoError(t, checkMoveToACostlierFallback())
 }
 

@@ -1,12 +1,14 @@
 package systemtest
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"kiwara.example/steer/internal/config"
 	"kiwara.example/steer/internal/config/topology"
+	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/sim/engine"
 	"kiwara.example/steer/internal/lab/sim/report"
 	"kiwara.example/steer/internal/lab/sim/scenario"
@@ -63,6 +65,11 @@ func TestOneUngatedProviderCostsStockPlayersLittleBitrate(t *testing.T) {
 	if kbps := result.Players["standard"].MeanBitrateKbps; kbps < 3000 {
 		t.Errorf("standard players have %.0f kbit/s, expected at least 3000", kbps)
 	}
+	var err error
+	if ratio := result.Players["standard"].MeanBitrateKbps / result.Players["module"].MeanBitrateKbps; ratio < 0.7 {
+		err = fmt.Errorf("standard players have %.2f of the modules' bitrate, expected at least 0.7", ratio)
+	}
+	require.ExpectedFailure(t, "ungated_fallback_shortens_manifests", `standard players have 0\.[56]`, err)
 }
 
 func TestViewersLeaveTheOnlyGatedProviderWhenItFails(t *testing.T) {
