@@ -215,7 +215,9 @@ func runPassiveStream(t *testing.T, expectedViewerCount int) float64 {
 
 func TestStreamOfPassivePlayersThatOutstayTheOthersStaysWithinTheCap(t *testing.T) {
 	t.Parallel()
-	requireWithin(t, "spend ratio", runPassiveStream(t, 0), 0.5, 1)
-	requireWithin(t, "spend ratio of a declared audience", runPassiveStream(t, 310), 0.3, 1)
-	require.ExpectedFailure(t, "passive_stream_behind_late_meter", `spend ratio is 1\.`, checkRange("spend ratio", runPassiveStream(t, 100), 0, 1))
+	requireWithin(t, "spend ratio", runPassiveStream(t, 0), 0.7, 1)
+	requireWithin(t, "spend ratio of a declared audience", runPassiveStream(t, 310), 0.8, 1)
+	ratio := runPassiveStream(t, 100)
+	requireWithin(t, "spend ratio of three times the declared audience", ratio, 0.9, 1.65)
+	require.ExpectedFailure(t, "passive_stream_behind_late_meter", `spend ratio is 1\.`, checkRange("spend ratio", ratio, 0, 1))
 }

@@ -48,7 +48,7 @@ func newPauseTracker(committed *message.Pause) pauseTracker {
 	return pauseTracker{Pause: committed, highestRate: committed.PlayingRate, lowestRate: committed.PlayingRate}
 }
 
-// update follows elapsed, in which arrivedRate has joined. playingRate may still lack up to recentRate of the arrivals.
+// update follows elapsed, in which arrivedRate has joined. playingRate may still lack up to recentRate of the arrivals, or have them twice.
 func (p *pauseTracker) update(now, elapsed clock.Millis, playingRate, arrivedRate, recentRate float64) {
 	lossRate, exposure := p.PlayingRate+arrivedRate-playingRate, p.PlayingRate*elapsed.Seconds()
 	expectedRate := exposure * p.measureTurnover()
@@ -56,12 +56,10 @@ func (p *pauseTracker) update(now, elapsed clock.Millis, playingRate, arrivedRat
 	p.joinedRate, p.returnedRate = retention*p.joinedRate+arrivedRate, retention*p.returnedRate
 	toleratedRate := max(0, usualLossFactor*min(exposure*numeric.DivideOrZero(p.LostRate, p.RateSeconds), (1-retention)*p.joinedRate)-expectedRate)
 	p.pendingRate = retention*p.pendingRate + lossRate - expectedRate
-	p.pendingRate -= min(max(0, p.pendingRate), toleratedRate)
+	p.pendingRate -= min(max(0, p.pendingRate-p.returnedRate), toleratedRate)
 	decay := math.Exp(-float64(elapsed) / float64(departureMemory))
 	p.droppedRate = max(0, decay*p.droppedRate-arrivedRate)
-	// An audience that appears without arrivals, as after a restore, must not cancel the later losses.
-	p.LostRate = max(decay*p.LostRate+lossRate, -pauseThresholdShare*playingRate)
-	p.PlayingRate, p.RateSeconds = playingRate, decay*p.RateSeconds+exposure
+	p.PlayingRate, p.LostRate, p.RateSeconds = playingRate, decay*p.LostRate+lossRate, decay*p.RateSeconds+exposure
 
 	// Where sessions are shorter than maxIdleLength, the shorter manifests of their successors soon repay a return.
 	leftRate := p.PausedRate * (1 - math.Exp(-max(0, p.measureTurnover()-1/maxIdleLength.Seconds())*elapsed.Seconds()))
@@ -86,18 +84,18 @@ func (p *pauseTracker) update(now, elapsed clock.Millis, playingRate, arrivedRat
 		}
 		p.PausedRate, p.droppedRate = p.PausedRate+addedRate, p.droppedRate+p.pendingRate-addedRate
 		p.returnedRate, p.pendingRate = max(0, p.returnedRate-addedRate), 0
-	case -p.pendingRate > thresholdRate:
+	case -p.pendingRate-recentRate > thresholdRate:
 		removedRate := min(p.PausedRate, max(0, -p.pendingRate-p.droppedRate))
 		p.PausedRate, p.returnedRate = p.PausedRate-removedRate, p.returnedRate+removedRate
 		p.droppedRate, p.pendingRate = max(0, p.droppedRate+p.pendingRate), 0
 	}
 }
 
-// measureTurnover returns the usual loss in one second, as a share of the playing rate. It excludes the pause, since the staying of the
-// other players would otherwise count as a return.
+// measureTurnover returns the usual loss in one second, as a share of the playing rate. It excludes the pause with its rest below the
+// threshold, since the staying of the other players would otherwise count as a return.
 func (p *pauseTracker) measureTurnover() float64 {
 	priorRateSeconds := max(1, p.PlayingRate) * priorTurnoverLength.Seconds()
-	usualRate := max(0, p.LostRate-p.PausedRate-p.droppedRate-max(0, p.pendingRate))
+	usualRate := max(0, p.LostRate-(1+pauseThresholdShare)*(p.PausedRate+p.droppedRate)-max(0, p.pendingRate))
 	return (usualRate + priorRateSeconds/defaultSessionLength.Seconds()) / (p.RateSeconds + priorRateSeconds)
 }
 

@@ -2,6 +2,7 @@ package systemtest
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -306,4 +307,25 @@ func TestCutOfGroupsBesideOtherManifestsIsNoPause(t *testing.T) {
 	s.RunUntil(130 * second)
 	require.InRange(t, "committed / cap", float64(getStatus().Committed)/float64(getStatus().Cap), 0.5, 1)
 	s.requirePromises()
+}
+
+// All players join on the provider without shared playlists, which then fails, and the cap is halved. Its players can return there with their whole manifests.
+func TestLowerCapIsMetAfterPlayersHaveMovedToGroups(t *testing.T) {
+	t.Parallel()
+	world := newGroupScenario(scenario.PlayerShares{Standard: 1}, 0.6)
+	world.Duration, world.Budget.Window, world.Conditions.MeterDelay = 4*time.Minute, time.Hour, 2*time.Second
+	world.Events = []scenario.Event{
+		{For: 40 * time.Second, Type: scenario.EventPopDown, Pops: "alpha-*"}, {At: 70 * time.Second, Type: scenario.EventPopDown, Pops: "bravo-*"},
+	}
+	s := startSystem(t, world, engine.Options{EditDeployment: func(d *config.Deployment) { d.Providers[1].SharedPlaylists = false }})
+	defer s.Cluster.Close()
+	s.RunUntil(100 * second)
+	s.commitDeploymentEdit(func(d *config.Deployment) { d.Budget.CapDollars /= 2 })
+	s.RunUntil(230 * second)
+	status, _ := s.Cluster.FindLeader(config.RoleLedger, 0).GetNode().Core().(*ledger.Ledger).GetWindowStatus(0)
+	var violation error
+	if status.Committed > status.Cap {
+		violation = fmt.Errorf("%.2f of the cap is committed", float64(status.Committed)/float64(status.Cap))
+	}
+	require.ExpectedFailure(t, "moved_manifests_keep_a_cap_pending", `1\.\d+ of the cap`, violation)
 }
