@@ -14,3 +14,15 @@ A first attempt let the leader withhold a record that had committed late. That w
 **Cost.** After a gap of 3 s in a shard's batches, a cut can come up to 3.5 s later.
 
 **Tests.** `TestShortLossOfBatchesChangesNoListedSegment`, `TestSlowCommitsChangeNoListedSegment`, `TestEdgeThatIsPausedOrCutOffChangesNoListedSegment`.
+
+**Later runs** of that load, with 300 players on three shared cores. None of their violations was traced to a cause.
+
+| Seed | Highest lag of the load | Changed segments | Cuts of two rungs without fresh data |
+|---|---|---|---|
+| 8201 | 15.4 s | 81 of 9,807 | 0 of 914 |
+| 8202 | 12.6 s | 24 of 9,959 | 6 of 450 |
+| 8203 | 13.7 s | 55 of 14,364 | No cases |
+| 8204 | 1.9 s | 0 of 11,102 | 8 of 196; the first was a session's own ceiling, while all controllers were down |
+| 8205 | 1.7 s | 4 of 9,811, all with the standby | 0 of 829 |
+
+The load's process is also the packager, so its lag is an outage of the renditions. The runs precede [the fix for paused edges](paused-edge-replaces-rendition.md).
