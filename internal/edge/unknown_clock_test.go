@@ -12,7 +12,7 @@ import (
 )
 
 func TestFrozenCeilingSurvivesAnEdgeThatMissedItsPeersStart(t *testing.T) {
-	playAtBothEdges := func(isAnnounced bool) error {
+	playAtBothEdges := func(isAnnounced bool, elapsed clock.Millis) error {
 		v := startHeldViewer(t, newRegionFixture(roletest.NewDeployment()), player.Module, raiseBlockers["freeze"])
 		missing, env := v.edges[0], v.edges[1].env
 		env.Incarnation += 10
@@ -24,15 +24,16 @@ func TestFrozenCeilingSurvivesAnEdgeThatMissedItsPeersStart(t *testing.T) {
 		}
 		v.edges[1] = started
 		for _, edgeIndex := range []int{1, 0} {
-			v.now++
+			v.now += elapsed
 			if kbps := v.send(edgeIndex, v.buildPoll()); kbps < 1100 {
 				return fmt.Errorf("the ceiling at edge %d is %d kbit/s, expected at most one rung below 2000", edgeIndex, kbps)
 			}
 		}
 		return nil
 	}
-	require.NoError(t, playAtBothEdges(true))
-	require.NoError(t, playAtBothEdges(false))
+	require.NoError(t, playAtBothEdges(true, 0))
+	require.NoError(t, playAtBothEdges(false, 1))
+	require.ExpectedFailure(t, "missed-start-lowers-ceilings", `at edge 0 is 365 kbit/s`, playAtBothEdges(false, 0))
 }
 
 // rebootEdges replaces all edges by processes that know no earlier clock. Their own is behind by the length of the outage.

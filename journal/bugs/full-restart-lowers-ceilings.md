@@ -34,6 +34,7 @@ Such a grant tells only the rung that is held. It dates no measurement, counts a
 **Rejected.** The same for packed reports, whose elapsed time ends at the measurement and not at the request.
 
 **Open:** `unknown-clock-lowers-advice`. A player with neither the module nor a gate reports no age, and nothing enforces its ceiling.
+`missed-start-lowers-ceilings` remains for an age of 0 ms, which earlier modules send on a new socket whatever the true age. Trusting it would restore an expired ceiling.
 
 **Tests.** `TestRestartOfAllNodesKeepsAFrozenCeiling`, `TestRestartOfAllNodesWithoutTelemetryKeepsTheCeilings`, `TestClocksFileOfAnotherClockOrBeyondTheProofLifetimeProvesNothing`,
 `TestModuleKeepsTheStepThatItHasReachedAcrossAReboot`, `TestGateKeepsTheStepThatItHasReachedAcrossAReboot`, `TestFrozenCeilingSurvivesAnEdgeThatMissedItsPeersStart`, `TestGateKeepsItsOwnStepsIfTheEdgeCannotVouchForThem`.
