@@ -1,25 +1,20 @@
 # Review of the tests after the fixes of lockouts and wrong answers
 
-A model-run review, which wrote none of the changes, read the changes of existing tests, the simulated world, the load generator, `test/promises` and `docs/guarantees.md` from ae9a1c3a to 65fb9743.
-It ran four tests in their earlier form or with their figures logged. It ran neither CI nor a test on real processes. `internal/lab/checker` and the scenarios did not change.
-
-## Unjustified
-
-| Change | Reason | Smallest repair |
-|---|---|---|
-| bc774eeb: `TestCostlierFallbackIsOfferedOnlyOnceItIsPaid` loses its case with `reserve_worst_case` | That case now fails: a viewer is sent without a seat to a costlier PoP that was added after its join. Its replacement checks only a joiner's price. | Restore the case, and fix it or expect its failure. |
-| bc774eeb: `TestOneUngatedProviderCostsStockPlayersLittleBitrate` requires 3,000 kbit/s of standard players, not 3,774 | The limit follows the result, 3,084. A share of 4,500 does not show that the old one was wrong. The fix is right, and its cost is recorded. | Add the old limit as an expected failure. |
-| c031fad8: `TestFrozenCeilingSurvivesAnEdgeThatMissedItsPeersStart` waits 1 ms before each poll | It still fails without that. The edge reads an `elapsed` of 0 as absent, and the module rounds down. | Tell 0 from an absent value, and remove the wait. |
-| ac9f10da: the lower limit of `TestStreamOfPassivePlayersThatOutstayTheOthersStaysWithinTheCap` falls from 0.9 to 0.5 | The old 0.9 to 1.5 bracketed a bug, so a new bracket is fair, and the test gains limits of 1 and of no refusal. But 0.5 and 0.3 are far below the results, 0.72 and 0.82, and the remaining failure of 1.61 may reach 1.99. | Limits of 0.7, 0.8 and 1.65 |
-| [A partly shared cap](bugs/partly-shared-cap-stays-pending.md) stays pending for 15 to 30 min | The case has no expected failure, and neither the README nor the guarantees name that cause. | Add them. |
+A model-run review, which wrote none of the changes, read the changes of existing tests, the simulated world, the load generator, `test/promises` and `docs/guarantees.md` from ae9a1c3a to 096c8f28.
+It ran four tests in their earlier form or with their figures logged. It ran neither CI nor a test on real processes, and only read the repairs. `internal/lab/checker` and the scenarios did not change.
 
 ## Unjustified, and since repaired
 
 | Change | Reason | Repair |
 |---|---|---|
 | eb7d77ec: a viewer whom a gate admitted while no edge answered may be cut off | 5a9f0395 promised that nobody who plays on is cut off for money, and this included viewers who had only failed over. | ec68f5d0 undoes it with its tests, and expects `gate_readmits_without_seat`. |
-| ac9f10da: the guarantees' row "Only its manifest" allowed an excess only for a gradual or late replacement | It was false: a sudden pause bills 1.05 behind late meters, and a small one is not reserved. | 7c7a2d8f links the reserve's limits. |
+| ac9f10da: the guarantees' row "Only its manifest" allowed an excess only for a gradual or late replacement | It was false: a sudden pause bills 1.05 behind late meters, and a small one is not reserved. | The earlier row is restored. |
 | [A change of server in a freeze](bugs/change-of-server-lowers-a-frozen-ceiling.md) was open without a test | Each open bug needs an expected failure. | 65fb9743 adds it. |
+| bc774eeb: `TestCostlierFallbackIsOfferedOnlyOnceItIsPaid` loses its case with `reserve_worst_case` | That case failed: a viewer was sent without a seat to a costlier PoP that was added after its join. Its replacement checked only a joiner's price. | 326bf1d1 restores the case, and fixes it. |
+| bc774eeb: `TestOneUngatedProviderCostsStockPlayersLittleBitrate` requires 3,000 kbit/s of standard players, not 3,774 | The limit followed the result, 3,084. A share of 4,500 does not show that the old one was wrong. The fix is right, and its cost is recorded. | The old limit is the expected failure `ungated_fallback_shortens_manifests`. |
+| c031fad8: `TestFrozenCeilingSurvivesAnEdgeThatMissedItsPeersStart` waits 1 ms before each poll | It still failed without that. The edge reads an `elapsed` of 0 as absent, and the module rounds down. | 096c8f28 keeps the case of 0 ms as `missed-start-lowers-ceilings`. |
+| ac9f10da: the lower limit of `TestStreamOfPassivePlayersThatOutstayTheOthersStaysWithinTheCap` falls from 0.9 to 0.5 | The old 0.9 to 1.5 bracketed a bug, so a new bracket is fair, and the test gains limits of 1 and of no refusal. But 0.5 and 0.3 were far below the results, 0.72 and 0.82, and the remaining failure of 1.61 could reach 1.99. | The limits are 0.7, 0.8 and 1.65. |
+| [A partly shared cap](bugs/partly-shared-cap-stays-pending.md) stays pending for 15 to 30 min | The case had no expected failure and no README entry. | It is the expected failure `moved_manifests_keep_a_cap_pending`. |
 
 ## Justified
 
