@@ -53,4 +53,5 @@ A PoP whose sources lack some of its bytes is only required not to exceed its bi
 | Rotations with a gate and a reporter | Held: a provider's token, the directive key, the authority, and a new playback key. Limits applied, paused viewers resumed, and `steer spend` equalled the log to the byte. |
 | A replica is added again on its retained volume | With a volume from before a restore it hung, which is [fixed](bugs/readded-replica-of-earlier-history.md). |
 | A node with a full disk, and a sender that repeats a 503 | Both confirmed and [fixed](log-identity.md#leads). |
-| Rotation of URL signing keys, and a real API server | Not tried again here. `test/signing` and `.ci/helm` cover them. |
+| Rotation of URL signing keys | Held in `TestConfigurationsVerifyEachScheme`, with real caches. |
+| A real API server | Not tried again here. `.ci/helm` covers it. |

@@ -185,6 +185,7 @@ type Pop struct {
 	missingShare  float64
 	advertProblem string
 	isRetired     bool
+	hasGate       bool
 	// agentStartedAt identifies the pop-agent process that the figures come from.
 	agentStartedAt time.Time
 	reportValidity time.Duration

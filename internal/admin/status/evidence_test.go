@@ -267,3 +267,14 @@ func TestCapThatPaysForTheCommitmentsIsNotPending(t *testing.T) {
 		t.Errorf("the findings are %+v, expected none", findings)
 	}
 }
+
+func TestArrivalsThatAGateHoldsAreNoFailureOfItsPop(t *testing.T) {
+	for _, advertProblem := range []string{"", "a new pop-agent is taking over"} {
+		f := newPopFixture(t)
+		f.Settings.Topology.Pops[0].Gate = config.GateSelfRun
+		f.report.AdvertProblem, f.report.FailingCount, f.report.ProgressCount = advertProblem, 3, 15
+		if findings := listFindings(f.playSeconds(40), kindPopFailing); (len(findings) == 0) != (advertProblem != "") {
+			t.Errorf("with the problem %q, the findings are %+v, expected one only without a problem", advertProblem, findings)
+		}
+	}
+}

@@ -170,7 +170,9 @@ func (d *diagnosis) checkReportingPop(pop *Pop, peak *message.CapacityPeak) *Fin
 // Otherwise it needs more during congestion, which also makes requests overdue.
 func (d *diagnosis) isPartlyFailing(pop *Pop) bool {
 	recent := d.popTrends[pop.Name]
-	if recent.elevatedSince.IsZero() {
+	// A gate holds the requests of arrivals while its PoP admits nobody, as after a pop-agent's restart.
+	mayHoldArrivals := pop.hasGate && pop.advertProblem != "" && !d.hasEvidentFinding(kindPopFailing, pop.Name)
+	if recent.elevatedSince.IsZero() || mayHoldArrivals {
 		return false
 	}
 	failingPopCount := 0

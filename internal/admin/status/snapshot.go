@@ -258,6 +258,7 @@ func (s *Snapshot) buildPops(audiences HeadcountByKey) []Pop {
 			Group: Group{configured.Name, NewAudience(audiences[uint32(id)])}, Provider: configured.Provider,
 			Region: configured.Region, IsPremium: t.Pops[id].Premium, Health: PopUnknown,
 			IsDrained: configured.Retired || slices.ContainsFunc(s.Settings.Overrides, isDrainOfPop), isRetired: configured.Retired,
+			hasGate: t.Pops[id].Gate == config.GateSelfRun,
 		}
 	}
 	s.fillUsageTimes(pops)
