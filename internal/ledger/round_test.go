@@ -13,6 +13,7 @@ import (
 	"kiwara.example/steer/internal/lab/require"
 	"kiwara.example/steer/internal/lab/roletest"
 	"kiwara.example/steer/internal/protocol/message"
+	"kiwara.example/steer/internal/protocol/money"
 	"kiwara.example/steer/internal/protocol/spending"
 	"kiwara.example/steer/internal/runtime/clock"
 	"kiwara.example/steer/internal/storage/replica"
@@ -107,5 +108,21 @@ func recordInputs(leader *leadership, state *State, now clock.Millis) {
 		leader.pacer.RecordBid(now, topology.NodeID("controller-1"), &message.SpendBid{
 			Shard: uint32(shard), OldestMs: int64(now), TargetsKbps: []float64{365, 2000, 7800}, SpendKbps: []float64{4e7, 2e8, 8e8},
 		})
+	}
+}
+
+// The first shard to return from an outage reports 10 seats that its edges bought from another, whose account still has them.
+func TestSeatsOfAnUnreachableAccountAreCommittedOnce(t *testing.T) {
+	const seat, audienceRate, movedRate = money.Rate(1e9), 4e9, 10e9
+	open := accounts{{liability: spending.NoSpend, seatRate: 50 * seat}, {liability: spending.NoSpend, seatRate: movedRate}}
+	budget := windowBudget{until: 30 * clock.Second}
+	budget.limit = budget.computeCommitted(open[:1].listTotals(audienceRate))
+	s := settlement{budgets: []windowBudget{budget}, audienceRate: audienceRate, unreachableSeatRate: open[0].seatRate}
+	s.commitAudience(open, audienceRate-movedRate, audienceRate)
+	if share := budget.computeCommitted(s.commitments) / budget.limit; share < 0.999 || share > 1.001 {
+		t.Errorf("%.3f of the cap is committed, expected 1", share)
+	}
+	if s.overheadRate != movedRate {
+		t.Errorf("the overhead's rate is %d, expected the %d of the seats that count twice", s.overheadRate, money.Rate(movedRate))
 	}
 }
