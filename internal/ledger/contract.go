@@ -17,7 +17,7 @@ const (
 	// maxBatchInterval bounds the time for which a volume that does not change is extrapolated.
 	maxBatchInterval = 10 * clock.Minute
 	// commitmentHorizon is about the time that the viewers take to leave a provider that is no longer preferred.
-	commitmentHorizon = 20 * clock.Second
+	commitmentHorizon = 30 * clock.Second
 	// yieldDelay is how long the full preference may take to bring a provider its share.
 	yieldDelay = 30 * clock.Second
 )
