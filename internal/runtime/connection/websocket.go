@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/gobwas/ws"
 )
@@ -15,6 +16,11 @@ const MaxMessageBytes = 4 << 10
 // Upgrade answers a WebSocket handshake that came through a Server, and moves its connection to an event loop with
 // value as its Value. It answers a malformed request with an error.
 func Upgrade(writer http.ResponseWriter, request *http.Request, value any) {
+	// The library's refusal closes the connection without saying so, and any but a WebSocket client would use that again.
+	if !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
+		http.Error(writer, "the header Upgrade must be websocket", http.StatusBadRequest)
+		return
+	}
 	hijacked, buffered, _, err := ws.UpgradeHTTP(request, writer)
 	if hijacked == nil {
 		return

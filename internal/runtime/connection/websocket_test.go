@@ -1,7 +1,10 @@
 package connection
 
 import (
+	"bufio"
+	"io"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -54,6 +57,24 @@ func TestBadFrameEndsTheConnectionWithItsReason(t *testing.T) {
 		require.NoError(t, err)
 		if code, reason := ws.ParseCloseFrameData(frame.Payload); code != expected || reason == "" {
 			t.Errorf("status %d with reason %q, expected %d and a reason", code, reason, expected)
+		}
+	}
+}
+
+func TestPlainRequestForAWebSocketKeepsItsConnection(t *testing.T) {
+	_, address := startServer(t, nil, time.Minute)
+	connection, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer connection.Close()
+	reader := bufio.NewReader(connection)
+	for range 2 {
+		_, err = io.WriteString(connection, "GET /socket HTTP/1.1\r\nHost: edge\r\n\r\n")
+		require.NoError(t, err)
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		if response.StatusCode != http.StatusBadRequest {
+			t.Fatalf("the status is %d, expected 400", response.StatusCode)
 		}
 	}
 }
